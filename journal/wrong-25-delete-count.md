@@ -16,8 +16,25 @@ that count, or the condition's failure.
 rows. Refusing it if the table has changed: a busy table always has. Holding back commits during the count stalls loads.
 
 **Remains.** A row on which the condition fails has no truth value, so it stays, and the statement fails after its commit.
-Listings still count removed rows: see the README's known issues.
 
 **Test.** `CorrectionStatementsTest.countsEachDeletedRowOnceDuringPushesAndOtherDeletes`.
 
 **Cost.** A `DELETE` on a table that is being loaded scans it twice, and any `DELETE` needs one more request to the leader.
+
+## Listings counted removed rows
+
+**Symptom.** `SHOW DATA` gave `RowCount=1007` for a table of 100 rows, even after a purge. So did `SHOW PARTITIONS`,
+`SHOW TABLE STATUS` and `information_schema.TABLES`.
+
+**Cause.** The coordinators add up the rows of loads. A removal is a condition, whose rows only a scan finds.
+
+**Fix.** The leader tells whether a table has had a removal, and when. `PartitionRowCounter` then scans each partition once per
+removal, and keeps the number of removed rows, which later loads do not change. This needs no feature level, and also covers the
+removals of 0.2.0. A query of `information_schema` computes only the columns that it reads, so a driver's list of tables scans nothing.
+
+**Rejected.** Subtracting at the commit: a revert knows neither its partitions nor which of its rows are already deleted, and the
+second count of a `DELETE` is lost if its node fails.
+
+**Test.** `CorrectionStatementsTest.listingsOmitRemovedRows`.
+
+**Cost.** Each node's first listing after a removal takes as long as `COUNT(*)`. If a tablet has no replica, it takes 3 s, and the count is NULL.

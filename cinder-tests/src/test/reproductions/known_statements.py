@@ -19,21 +19,6 @@ from lib.client import DATABASE, encode_chunk, send_bytes
 from lib.cluster import Cluster
 
 
-def listed_row_count(cluster: Cluster) -> str:
-    client = cluster.clients[0]
-    client.execute_sql("CREATE TABLE listed (id INT)")
-    load_rows(client, "listed", "listed", format_ids(range(1000)))
-    load_rows(client, "listed", "reverted", format_ids(range(7)))
-    if not IS_CONTROL:
-        client.execute_sql(f'REVERT LOAD FROM {DATABASE} WHERE LABEL = "reverted"')
-        client.execute_sql("DELETE FROM listed WHERE id >= 100")
-    client.execute_sql("ADMIN PURGE TABLE listed", timeout=90)
-    time.sleep(5)
-    listed = next(int(record["RowCount"]) for record in client.fetch_records("SHOW DATA") if record["TableName"] == "listed")
-    require(listed == count_rows(client, "listed"), f"after a purge, SHOW DATA has RowCount={listed}, but COUNT(*) is {count_rows(client, 'listed')}")
-    return f"RowCount={listed}"
-
-
 def autocommit_off(cluster: Cluster) -> str:
     client, port = cluster.clients[0], cluster.get_member("node-1").mysql_port
     client.execute_sql("CREATE TABLE transfers (id INT)")
@@ -59,4 +44,4 @@ def empty_partitions(cluster: Cluster) -> str:
     return f"partition_count={partition_count}"
 
 
-run_cases([listed_row_count, autocommit_off, empty_partitions])
+run_cases([autocommit_off, empty_partitions])

@@ -75,7 +75,8 @@ record ClusterState(
         TabletRemover tabletRemover,
         FileLoadJobs fileLoads,
         BackupCommands backups,
-        VersionHistory versionHistory) {
+        VersionHistory versionHistory,
+        RowRemovals removals) {
 
     static ClusterState loadState(KeyValueStore keyValueStore, CoordinatorConfig config) {
         var processor = new CommandProcessor(keyValueStore);
@@ -184,6 +185,7 @@ record ClusterState(
                 tabletRemover,
                 fileLoads,
                 backups,
-                versionHistory);
+                versionHistory,
+                removals);
     }
 }

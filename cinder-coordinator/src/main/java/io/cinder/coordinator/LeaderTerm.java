@@ -228,7 +228,7 @@ final class LeaderTerm {
     }
 
     SizeReader createSizeReader() {
-        return new SizeReader(state.catalog(), usage);
+        return new SizeReader(state.catalog(), usage, state.removals());
     }
 
     CompletableFuture<Empty> finalizeUpgrade(int featureLevel) {

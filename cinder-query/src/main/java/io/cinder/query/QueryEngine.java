@@ -1,6 +1,9 @@
 package io.cinder.query;
 
+import io.cinder.core.id.PartitionId;
+import io.cinder.protocol.metadata.TableSnapshot;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// Runs `SELECT`, `WITH` and `EXPLAIN` statements. Thread-safe. Calls block, so the event loop must not make them.
@@ -9,6 +12,11 @@ public interface QueryEngine {
     ///
     /// @param parameters one value per `?`, as an object that [io.cinder.core.schema.Values] lists
     QueryResult executeQuery(String sql, List<? extends @Nullable Object> parameters, QuerySession session);
+
+    /// Returns what `COUNT(*)` gives for each partition of `table`, and omits those that cannot be scanned now.
+    ///
+    /// @param lastRemovalIndex from a [io.cinder.protocol.metadata.ReadTabletSizes] that followed the snapshot
+    Map<PartitionId, Long> countPartitionRows(TableSnapshot table, long lastRemovalIndex, QuerySession session);
 
     void registerSystemTable(SystemTable table);
 }

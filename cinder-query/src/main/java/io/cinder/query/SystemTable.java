@@ -13,7 +13,8 @@ public interface SystemTable {
 
     List<ResultColumn> getColumns();
 
-    /// Returns the rows as objects that [io.cinder.core.schema.Values] lists. It and the iterator may block.
+    /// Returns the rows as objects that [io.cinder.core.schema.Values] lists. It and the iterator may block. The
+    /// engine reads only the values that the query needs.
     ///
     /// @param equalityFilters the query's `column = value` conditions, by declared column name. They are hints: the
     ///     engine applies them again

@@ -206,7 +206,7 @@ public final class NodeServer {
         statements.registerFamily(
                 RoutineLoadParser::parseStatement, new RoutineLoadExecutor(this::connectToKafka, cipher));
         statements.registerFamily(RecycleBinStatement::parseStatement, new RecycleBinExecutor());
-        statements.registerFamily(ShowParser::parseStatement, new ShowExecutor(node));
+        statements.registerFamily(ShowParser::parseStatement, new ShowExecutor(node, engine));
         var inserts = new InsertExecutor(pushes, queries, process.clientMemory.tokens());
         statements.registerFamily(
                 CreateTableAsStatement::parseStatement, new CreateTableAsExecutor(queries, inserts, node));

@@ -109,15 +109,18 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
 
     @Override
     public @Nullable List<RowRemoval> findChangedRemovals(TableState table, long knownIndex) {
-        List<Stored> removals = removalsByTable.get(table.getId());
         // An obsolete removal matches no row, so a node may keep it until the next change to the layout.
-        long changeIndex = Math.max(
-                table.getLayoutVersion(),
-                removals.isEmpty() ? 0 : removals.getLast().logIndex());
-        Release release = releases.get(table.getId());
-        return changeIndex > knownIndex || (release != null && release.logIndex() > knownIndex)
-                ? getCurrentRemovals(table.getId())
-                : null;
+        long changeIndex = Math.max(table.getLayoutVersion(), getLastChangeIndex(table.getId()));
+        return changeIndex > knownIndex ? getCurrentRemovals(table.getId()) : null;
+    }
+
+    /// Returns the log index at which a removal of the table was last added or released, or 0 if none has applied to
+    /// its stored partitions.
+    public long getLastChangeIndex(TableId tableId) {
+        List<Stored> removals = removalsByTable.get(tableId);
+        Release release = releases.get(tableId);
+        return Math.max(
+                removals.isEmpty() ? 0 : removals.getLast().logIndex(), release == null ? 0 : release.logIndex());
     }
 
     /// Throws if scans need the column to find deleted rows.

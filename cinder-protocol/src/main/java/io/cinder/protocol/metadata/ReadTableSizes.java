@@ -14,5 +14,7 @@ public record ReadTableSizes() implements LeaderRequest<ReadTableSizes.Response>
     /// @param rowCount the rows that loads have committed to the table's current partitions
     /// @param sizeBytes of one replica of each tablet, as last reported in a heartbeat
     /// @param replicatedBytes of all replicas
-    public record TableSize(long rowCount, long sizeBytes, long replicatedBytes, long replicaCount) {}
+    /// @param hasRemovedRows whether `rowCount` may include deleted or reverted rows
+    public record TableSize(
+            long rowCount, long sizeBytes, long replicatedBytes, long replicaCount, boolean hasRemovedRows) {}
 }

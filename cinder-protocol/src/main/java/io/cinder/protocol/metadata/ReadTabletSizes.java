@@ -9,5 +9,6 @@ import java.util.Map;
 
 @TypeId(731)
 public record ReadTabletSizes(TableId tableId) implements LeaderRequest<ReadTabletSizes.Response> {
-    public record Response(Map<TabletId, Long> sizesBytes) {}
+    /// @param lastRemovalIndex no delete or revert has affected the table after this log index; 0 if none ever has
+    public record Response(Map<TabletId, Long> sizesBytes, long lastRemovalIndex) {}
 }

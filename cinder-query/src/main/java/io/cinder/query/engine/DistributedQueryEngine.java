@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.Lists;
+import io.cinder.core.id.PartitionId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Environment;
@@ -13,6 +14,7 @@ import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.query.CpuMeter;
 import io.cinder.query.QueryEngine;
@@ -56,6 +58,7 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -82,6 +85,7 @@ public final class DistributedQueryEngine implements QueryEngine {
     private final CarrierPermits carriers;
     private final ScanRouter router;
     private final ScanService scans;
+    private final PartitionRowCounter rowCounter;
     private final AtomicLong lastQueryId;
     private final AsOfResolver asOfResolver;
     private final Histogram durations;
@@ -105,6 +109,7 @@ public final class DistributedQueryEngine implements QueryEngine {
         router = new ScanRouter(node, config.routing(), registry);
         scans = new ScanService(environment, node.clusterEpoch(), replicas, config.scan(), memoryPool, registry);
         scans.registerHandlers(node.rpc());
+        rowCounter = new PartitionRowCounter(environment.scheduler(), router, memoryPool);
         lastQueryId = new AtomicLong((long) node.incarnation().nodeId().value() << QUERY_COUNTER_BITS);
         durations = Histogram.builder()
                 .name("cinder_query_duration_seconds")
@@ -150,15 +155,27 @@ public final class DistributedQueryEngine implements QueryEngine {
     }
 
     @Override
+    public Map<PartitionId, Long> countPartitionRows(TableSnapshot table, long lastRemovalIndex, QuerySession session) {
+        QueryDeadline deadline = startDeadline(session);
+        return deadline.runStep(() -> rowCounter.countRows(table, lastRemovalIndex, deadline));
+    }
+
+    private QueryDeadline startDeadline(QuerySession session) {
+        var cpuMeter = new CpuMeter(lastQueryId.incrementAndGet(), environment.scheduler()::getNanoTime);
+        return new QueryDeadline(environment.scheduler(), session, cpuMeter, carriers);
+    }
+
+    @Override
     public void registerSystemTable(SystemTable table) {
         systemTables.registerTable(table);
     }
 
     @Override
     public QueryResult executeQuery(String sql, List<? extends @Nullable Object> parameters, QuerySession session) {
-        var cpuMeter = new CpuMeter(lastQueryId.incrementAndGet(), environment.scheduler()::getNanoTime);
-        var deadline = new QueryDeadline(environment.scheduler(), session, cpuMeter, carriers);
-        var resources = new QueryResources(deadline, memoryPool.openAccount("a query", cpuMeter.getQueryId()));
+        QueryDeadline deadline = startDeadline(session);
+        var resources = new QueryResources(
+                deadline,
+                memoryPool.openAccount("a query", deadline.getCpuMeter().getQueryId()));
         admission.acquirePermit(resources);
         resources.addCleanupAction(() -> admission.releasePermit(resources));
         resources.addCleanupAction(() ->

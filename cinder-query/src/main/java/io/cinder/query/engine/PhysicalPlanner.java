@@ -84,11 +84,16 @@ record PhysicalPlanner(ScalarTranslator translator, Map<String, TableSnapshot> s
     private PlanNode translateScan(Relation.Scan scan) {
         SourceTable table = scan.table();
         TableSnapshot snapshot = snapshots.get(table.getQualifiedName());
-        return selectColumns(
-                snapshot == null
-                        ? new PlanNode.SystemScan(table.getQualifiedName(), table.columns(), List.of(), scan.definer())
-                        : Pushdown.scanTable(table.getQualifiedName(), table.columns(), snapshot, featureLevel),
-                scan.columnIndexes().values().stream());
+        Stream<Integer> columnIndexes = scan.columnIndexes().values().stream();
+        return snapshot == null
+                ? new PlanNode.SystemScan(
+                        table.getQualifiedName(),
+                        columnIndexes.map(table.columns()::get).toList(),
+                        List.of(),
+                        scan.definer())
+                : selectColumns(
+                        Pushdown.scanTable(table.getQualifiedName(), table.columns(), snapshot, featureLevel),
+                        columnIndexes);
     }
 
     private static PlanNode selectColumns(PlanNode input, Stream<Integer> columnIndexes) {

@@ -3,6 +3,7 @@ package io.cinder.query.engine;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.Column;
 import io.cinder.query.QuerySession;
@@ -46,7 +47,7 @@ final class SystemTableRegistry {
     Operator openTable(PlanNode.SystemScan scan, QuerySession session) {
         Map<String, Object> equalityFilters = new HashMap<>();
         for (Column column : scan.columns()) {
-            ColumnRange.deriveRange(scan.hints(), column.id())
+            ColumnRange.deriveRange(scan.hints(), scan.columns().indexOf(column))
                     .map(ColumnRange::points)
                     .filter(points -> points.size() == 1)
                     .ifPresent(points -> equalityFilters.put(column.name(), points.getFirst()));
@@ -56,7 +57,8 @@ final class SystemTableRegistry {
         return () -> {
             ColumnBatch batch = ColumnBatch.create(scan.getTypes(), 0);
             while (batch.getRowCount() < Operator.BATCH_ROW_COUNT && rows.hasNext()) {
-                batch.addRow(rows.next());
+                List<@Nullable Object> row = rows.next();
+                batch.addRow(Lists.<Column, @Nullable Object>transform(scan.columns(), column -> row.get(column.id())));
             }
             return batch.getRowCount() == 0 ? null : batch;
         };

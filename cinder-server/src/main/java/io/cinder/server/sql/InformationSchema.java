@@ -15,6 +15,7 @@ import io.cinder.server.security.Authenticator;
 import io.cinder.sql.planner.Keywords;
 import io.cinder.sql.statement.SqlComments;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -46,9 +47,9 @@ public final class InformationSchema {
         engine.registerSystemTable(new ListingTable<>(
                 "TABLES",
                 defineTables(),
-                (session, _) -> MeasuredTable.measureTables(
-                        listVisible(session, VisibleRelation::listRelations), node, session.timeout())
-                        .stream()));
+                (session, filters) -> new TableMeter(node, engine, session)
+                        .measureTables(listVisible(session, VisibleRelation::listRelations)).stream()
+                                .filter(measured -> matchesFilters(measured.table(), filters))));
         registerTable("VIEWS", defineViews(), VisibleView::listViews);
         registerColumnTable("COLUMNS", defineColumns(), VisibleRelation::listColumns);
         registerColumnTable("STATISTICS", defineStatistics(), VisibleRelation::listSortColumns);
@@ -180,6 +181,13 @@ public final class InformationSchema {
                 .addNulls(STRING, textColumnNames.split(" "))
                 .addNulls(BIGINT, numberColumnNames);
         engine.registerSystemTable(new ListingTable<>(name, definition, (_, _) -> Stream.empty()));
+    }
+
+    /// Keeps a query for one table from counting the rows of all others.
+    private static boolean matchesFilters(VisibleRelation table, Map<String, Object> equalityFilters) {
+        return Map.of("TABLE_SCHEMA", table.databaseName(), "TABLE_NAME", table.getName()).entrySet().stream()
+                .allMatch(column -> !(equalityFilters.get(column.getKey()) instanceof String expected)
+                        || expected.equals(column.getValue()));
     }
 
     private void registerColumnTable(

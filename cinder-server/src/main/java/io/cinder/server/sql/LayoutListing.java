@@ -2,6 +2,7 @@ package io.cinder.server.sql;
 
 import com.google.common.primitives.Longs;
 import io.cinder.core.id.NodeId;
+import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.DataType;
@@ -14,6 +15,8 @@ import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.ReadTabletSizes;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.query.QueryEngine;
+import io.cinder.query.QuerySession;
 import io.cinder.sql.statement.PartitionNames;
 import io.cinder.sql.statement.QualifiedName;
 import io.cinder.sql.statement.RowFilter;
@@ -37,6 +40,8 @@ final class LayoutListing {
     /// Null at feature level 1.
     private final @Nullable Map<TabletId, Long> tabletSizesBytes;
 
+    private final long lastRemovalIndex;
+
     private record Tablet(PartitionSnapshot partition, int index) {
         TabletDescriptor getDescriptor() {
             return partition.descriptor().tablets().get(index);
@@ -56,13 +61,16 @@ final class LayoutListing {
                 .mapToLong(partition -> partition.tabletVersions().length)
                 .sum();
         context.getListingMemory().addBytes(BYTES_PER_TABLET_SIZE * tabletCount);
-        tabletSizesBytes = context.readCatalog().featureLevel() < FeatureLevel.LEVEL_2
+        ReadTabletSizes.Response sizes = context.readCatalog().featureLevel() < FeatureLevel.LEVEL_2
                 ? null
-                : context.callCoordinator(new ReadTabletSizes(table.descriptor().id()))
-                        .sizesBytes();
+                : context.callCoordinator(new ReadTabletSizes(table.descriptor().id()));
+        tabletSizesBytes = sizes == null ? null : sizes.sizesBytes();
+        lastRemovalIndex = sizes == null ? 0 : sizes.lastRemovalIndex();
     }
 
-    StatementResult showPartitions(RowFilter filter) {
+    StatementResult showPartitions(QueryEngine engine, QuerySession session, RowFilter filter) {
+        Map<PartitionId, Long> rowCounts =
+                tabletSizesBytes == null ? Map.of() : engine.countPartitionRows(table, lastRemovalIndex, session);
         return new ResultTable<PartitionSnapshot>()
                 .addText("PartitionName", this::getName)
                 .addNumber(
@@ -75,7 +83,7 @@ final class LayoutListing {
                 .addColumn(
                         "RowCount",
                         DataType.BIGINT,
-                        partition -> tabletSizesBytes == null ? null : partition.rowCount())
+                        partition -> rowCounts.get(partition.descriptor().id()))
                 .addColumn(
                         "DataSize",
                         DataType.BIGINT,

@@ -34,7 +34,7 @@ public record ListingTable<T>(
     @Override
     public Iterator<List<@Nullable Object>> readRows(QuerySession session, Map<String, Object> equalityFilters) {
         return lister.apply(session, equalityFilters)
-                .map(definition.withTimeZone(session.timeZone())::computeRow)
+                .map(definition.withTimeZone(session.timeZone())::viewRow)
                 .iterator();
     }
 }

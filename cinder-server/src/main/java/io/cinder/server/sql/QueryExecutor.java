@@ -88,6 +88,11 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
         }
     }
 
+    /// Returns the settings for the scans of a listing, which has checked its own privileges.
+    static QuerySession createListingSession(StatementContext context) {
+        return createQuerySession(context, null, false, Set.of(), null, (_, _, _) -> {});
+    }
+
     private static Optional<Object> readFirstValue(QueryResult result) {
         try (result) {
             return Optional.ofNullable(new QueryRows(result, 1).next().getFirst());

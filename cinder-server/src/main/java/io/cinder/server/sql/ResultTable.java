@@ -2,6 +2,7 @@ package io.cinder.server.sql;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.schema.DataType;
 import io.cinder.query.ResultColumn;
 import io.cinder.sql.statement.RowFilter;
@@ -73,12 +74,15 @@ public final class ResultTable<T> {
     }
 
     List<@Nullable Object> computeRow(T element) {
-        List<@Nullable Object> row = new ArrayList<>();
-        for (Function<T, @Nullable Object> accessor : accessors) {
+        return new ArrayList<>(viewRow(element));
+    }
+
+    /// Returns a row that computes each value when it is read.
+    List<@Nullable Object> viewRow(T element) {
+        return Lists.<Function<T, @Nullable Object>, @Nullable Object>transform(accessors, accessor -> {
             Object value = accessor.apply(element);
-            row.add(value instanceof Instant time ? LocalDateTime.ofInstant(time, requireNonNull(timeZone)) : value);
-        }
-        return row;
+            return value instanceof Instant time ? LocalDateTime.ofInstant(time, requireNonNull(timeZone)) : value;
+        });
     }
 
     /// Consumes `elements` while the result is sent.

@@ -6,6 +6,7 @@ import io.cinder.protocol.membership.GetClusterStatus.NodeStatus;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.query.QueryEngine;
 import io.cinder.sql.statement.RowFilter;
 import io.cinder.sql.statement.ShowStatement;
 import java.util.List;
@@ -81,8 +82,10 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
             .addNumber("Sortlen", _ -> 1);
 
     private final NodeContext node;
+    private final QueryEngine engine;
 
-    public ShowExecutor(NodeContext node) {
+    public ShowExecutor(NodeContext node, QueryEngine engine) {
+        this.engine = engine;
         this.node = node;
     }
 
@@ -110,7 +113,9 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
                         CREATE_TABLE.createResult(List.of(table.descriptor().definition()), filter);
                     case VisibleView view -> ViewExecutor.showCreateView(view, context);
                 };
-            case ShowStatement.Partitions show -> new LayoutListing(show.table(), context).showPartitions(filter);
+            case ShowStatement.Partitions show ->
+                new LayoutListing(show.table(), context)
+                        .showPartitions(engine, QueryExecutor.createListingSession(context), filter);
             case ShowStatement.Tablets show ->
                 new LayoutListing(show.table(), context).showTablets(node.metadata(), filter);
             case ShowStatement.Engines _ -> ENGINES.createResult(List.of(InformationSchema.ENGINE), filter);
@@ -151,7 +156,7 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
     }
 
     private List<MeasuredTable> measureTables(List<? extends VisibleRelation> tables, StatementContext context) {
-        return MeasuredTable.measureTables(tables, node, context.getCoordinatorTimeout());
+        return new TableMeter(node, engine, QueryExecutor.createListingSession(context)).measureTables(tables);
     }
 
     private static List<? extends VisibleRelation> selectTables(ShowStatement.Data show, StatementContext context) {

@@ -359,6 +359,10 @@ public final class StatementContext {
     }
 
     Duration getCoordinatorTimeout() {
-        return Comparators.min(getRemainingTime(), MAX_COORDINATOR_TIMEOUT);
+        return limitCoordinatorTimeout(getRemainingTime());
+    }
+
+    static Duration limitCoordinatorTimeout(Duration remainingTime) {
+        return Comparators.min(remainingTime, MAX_COORDINATOR_TIMEOUT);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.support.RawHttpClient;
@@ -346,6 +347,49 @@ class CorrectionStatementsTest {
 
             assertThat(deletedCount + readIds("sales").size()).isEqualTo(pushCount);
         }
+    }
+
+    @Test
+    void listingsOmitRemovedRows() {
+        executeSql("CREATE TABLE daily (id INT, sold DATE) PARTITION BY date_trunc('day', sold)");
+        executeSql(
+                "INSERT INTO daily WITH LABEL first VALUES (1, '2027-01-01'), (2, '2027-01-01'), (3, '2027-01-02'), (4, NULL)");
+        executeSql("INSERT INTO daily WITH LABEL second VALUES (1, '2027-01-02'), (5, '2027-01-02')");
+        assertListedRowCounts(1, 2, 3);
+
+        executeSql("DELETE FROM daily WHERE id IN (1, 4)");
+        assertListedRowCounts(0, 1, 2);
+        executeSql("INSERT INTO daily VALUES (1, '2027-01-01'), (1, '2027-01-03')");
+        assertListedRowCounts(0, 2, 2, 1);
+        // One of its rows is already deleted.
+        executeSql("REVERT LOAD WHERE LABEL = 'second'");
+        assertListedRowCounts(0, 2, 1, 1);
+
+        executeSql("DELETE FROM daily WHERE id = 2");
+        cluster.queryRows(database, "ADMIN PURGE TABLE daily");
+        assertListedRowCounts(0, 1, 1, 1);
+    }
+
+    private void assertListedRowCounts(int... partitionRowCounts) {
+        String total = Integer.toString(IntStream.of(partitionRowCounts).sum());
+        assertThat(cluster.queryRows(database, "SELECT COUNT(*) FROM daily")).containsExactly(total);
+        assertThat(readColumn("SHOW DATA FROM daily", 3)).containsExactly(total);
+        assertThat(readColumn("SHOW TABLE STATUS LIKE 'daily'", 2)).containsExactly(total);
+        assertThat(readColumn(
+                        "SELECT TABLE_ROWS FROM information_schema.TABLES WHERE TABLE_SCHEMA = '%s' AND TABLE_NAME = 'daily'"
+                                .formatted(database),
+                        0))
+                .containsExactly(total);
+        assertThat(readColumn("SHOW PARTITIONS FROM daily", 6).stream()
+                        .mapToInt(Integer::parseInt)
+                        .toArray())
+                .containsExactly(partitionRowCounts);
+    }
+
+    private List<String> readColumn(String sql, int columnIndex) {
+        return cluster.queryRows(database, sql).stream()
+                .map(row -> Splitter.on('|').splitToList(row).get(columnIndex))
+                .toList();
     }
 
     private JsonNode pushRows(String label, String csv) {
