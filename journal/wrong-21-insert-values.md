@@ -8,12 +8,16 @@
 **Cause.** Each expression was a query with its own snapshot and time. The parser kept a number as its text.
 
 **Fix.** The queries of a statement share a `StatementSnapshot`. One that needs a further table replaces it, and the earlier values
-are computed again. A number in a string column is formatted as in a query. After a label conflict, the statement compares its
-earlier encoding too, without storing it, so a retry across the upgrade is still a duplicate.
+are computed again. A number in a string column is formatted as in a query. The fingerprint still covers its
+spelling, so every release recognizes a retry.
+
+**Failed attempt.** Hashing the new encoding, and comparing the earlier one only after a label conflict. During an upgrade, a node of
+0.2.0 then answered `LABEL_CONFLICT` to the retry of a statement that an upgraded node had committed.
 
 **Rejected.** One query for all expressions: thousands of subqueries would exceed the limits of planning.
 
-**Tests.** `InsertTest.evaluatesValuesAtOneSnapshotAndTime` and `storesValueOfNumberInStringColumnAndRecognizesEarlierSpelling`.
+**Tests.** `InsertTest.evaluatesValuesAtOneSnapshotAndTime` and `storesValueOfNumberInStringColumnAndRecognizesEarlierSpelling`,
+and `RollingUpgradeTest`.
 
 **Cost.** Expressions before the first use of a further table run twice. Only the subqueries of a `VALUES` share a snapshot: each
 assignment of a `SET` still has its own.

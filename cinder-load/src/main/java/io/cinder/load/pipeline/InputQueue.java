@@ -1,6 +1,7 @@
 package io.cinder.load.pipeline;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.core.id.Fingerprint;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.load.pipeline.InputPart.Fragment;
 import java.nio.ByteBuffer;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class InputQueue {
     private boolean closed;
     private @Nullable CinderException failure;
     private volatile @Nullable CinderException rowError;
+    private volatile @Nullable Fingerprint fingerprint;
 
     /// @param declaredBytes the size of the input, if it is known
     /// @param onResume tells a paused producer to continue; it runs on the event loop
@@ -53,6 +56,15 @@ public final class InputQueue {
 
     public @Nullable CinderException getRowError() {
         return rowError;
+    }
+
+    /// Identifies the load instead of the hash of this input. It must precede the start of the load.
+    public void setFingerprint(@Nullable Fingerprint identity) {
+        fingerprint = identity;
+    }
+
+    public Optional<Fingerprint> findFingerprint() {
+        return Optional.ofNullable(fingerprint);
     }
 
     /// Takes over `bytes` until it runs `onRelease`. Returns false if the producer must pause until `onResume`.

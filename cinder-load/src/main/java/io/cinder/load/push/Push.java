@@ -82,7 +82,7 @@ abstract sealed class Push permits OnePhasePush, TwoPhasePush {
         continueWith(pipeline.start(this::beginTransaction), input -> {
             enterPhase(Phase.COMMIT);
             inputBytes = input.sizeBytes();
-            finishTransaction(input.fingerprint());
+            finishTransaction(body.findFingerprint().orElse(input.fingerprint()));
         });
         return result;
     }

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Fingerprint;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.schema.Column;
@@ -12,6 +13,7 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
 import io.cinder.format.convert.BatchFrame;
+import io.cinder.load.pipeline.FingerprintHasher;
 import io.cinder.load.push.PushOptions;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushReport;
@@ -53,10 +55,12 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
             InputOptions.parse(Map.of("format", "json", "decimal_separator", "."), InputDialect.NATIVE);
 
     /// @param rowError that of a value which the fragments would store with other digits
+    /// @param fingerprint null for that of the fragments
     private record Body(
             InputOptions options,
             Iterator<ByteBuffer> fragments,
-            @Nullable CinderException rowError) {}
+            @Nullable CinderException rowError,
+            @Nullable Fingerprint fingerprint) {}
 
     private final PushService pushes;
     private final QueryExecutor queries;
@@ -123,15 +127,12 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
                 openEarlierBody = () -> openRoundedQuery(query, result, columns, context);
             }
             case InsertStatement.ValuesSource(var rows) -> {
-                ValueRows values = evaluateValues(rows, columns, exactColumnIndexes, schema, context);
-                body = openValues(values, /* keepsSpelling= */ false);
-                openEarlierBody = () -> values.listRows(true).equals(values.listRows(false))
-                        ? Optional.empty()
-                        : Optional.of(openValues(values, /* keepsSpelling= */ true));
+                body = openValues(evaluateValues(rows, columns, exactColumnIndexes, schema, context));
+                openEarlierBody = Optional::empty;
             }
         }
         return pushOrRecognize(
-                rowError == null ? body : new Body(body.options(), body.fragments(), rowError),
+                rowError == null ? body : new Body(body.options(), body.fragments(), rowError, body.fingerprint()),
                 openEarlierBody,
                 sent -> pushBody(databaseName, table.getName(), table.id(), label, overwrite, sent, context));
     }
@@ -150,7 +151,7 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
             try {
                 Body earlier = openEarlierBody.get().orElseThrow(() -> conflict);
                 // With a row error, a body is only compared and never stored.
-                return push.apply(new Body(earlier.options(), earlier.fragments(), conflict));
+                return push.apply(new Body(earlier.options(), earlier.fragments(), conflict, null));
             } catch (CinderException failure) {
                 throw failure.getCode().isRetryable() ? failure : conflict;
             }
@@ -181,8 +182,8 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
                 LoadSource.INSERT,
                 overwrite,
                 tableId);
-        PushReport report =
-                new StatementPush(pushes, request, body.rowError(), context).pushFragments(body.fragments());
+        PushReport report = new StatementPush(pushes, request, body.rowError(), body.fingerprint(), context)
+                .pushFragments(body.fragments());
         if (overwrite != null && report.outcome() instanceof PushOutcome.Loaded) {
             // It removes rows even if it affects none.
             context.getSession().recordWrite();
@@ -232,6 +233,7 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
                 InputOptions.ofBatches(columns.stream().map(Column::name).toList()),
                 Iterators.concat(Iterators.transform(
                         batches, batch -> BatchFrame.encodeFrames(batch, StatementPush.FRAGMENT_BYTES))),
+                null,
                 null);
     }
 
@@ -257,12 +259,24 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
         return new ValueRows(rows, columns, computedValues, schema);
     }
 
-    private static Body openValues(ValueRows rows, boolean keepsSpelling) {
-        List<List<@Nullable Object>> values = rows.listRows(keepsSpelling);
+    /// In every release, the fingerprint covers a number as the statement spells it.
+    private static Body openValues(ValueRows rows) {
+        List<List<@Nullable Object>> values = rows.listRows(/* keepsSpelling= */ false);
+        List<List<@Nullable Object>> spellings = rows.listRows(/* keepsSpelling= */ true);
         return new Body(
                 JSON_OPTIONS,
                 new JsonFragments(rows.schema(), rows.columns(), values.iterator()),
-                InexactValues.findError(rows.items(), values, rows.columns()));
+                InexactValues.findError(rows.items(), values, rows.columns()),
+                spellings.equals(values)
+                        ? null
+                        : computeFingerprint(new JsonFragments(rows.schema(), rows.columns(), spellings.iterator())));
+    }
+
+    private static Fingerprint computeFingerprint(JsonFragments fragments) {
+        var hasher = new FingerprintHasher(JSON_OPTIONS.getCanonicalForm());
+        fragments.forEachRemaining(fragment -> hasher.addPayload(
+                fragment.array(), fragment.arrayOffset() + fragment.position(), fragment.remaining()));
+        return hasher.getFingerprint();
     }
 
     private static void checkValueCount(int valueCount, int columnCount) {

@@ -2,6 +2,7 @@ package io.cinder.server.insert;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Fingerprint;
 import io.cinder.load.pipeline.InputQueue;
 import io.cinder.load.push.PushReport;
 import io.cinder.load.push.PushRequest;
@@ -25,11 +26,17 @@ final class StatementPush {
     private final CompletableFuture<PushReport> report;
 
     /// @param rowError see [InputQueue#setRowError]
+    /// @param fingerprint see [InputQueue#setFingerprint]
     StatementPush(
-            PushService pushes, PushRequest request, @Nullable CinderException rowError, StatementContext context) {
+            PushService pushes,
+            PushRequest request,
+            @Nullable CinderException rowError,
+            @Nullable Fingerprint fingerprint,
+            StatementContext context) {
         this.context = context;
         body = pushes.createBody(OptionalLong.empty(), resumptions::release);
         body.setRowError(rowError);
+        body.setFingerprint(fingerprint);
         report = pushes.startPush(request, body);
         var _ = report.thenRun(resumptions::release);
     }

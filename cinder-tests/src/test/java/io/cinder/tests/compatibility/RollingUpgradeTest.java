@@ -92,6 +92,7 @@ class RollingUpgradeTest {
         if (previousLevel == FeatureLevel.LEVEL_1) {
             steps.add(this::assertAnswersDependOnlyOnReleaseOfPlanner);
         }
+        steps.add(this::assertEachReleaseRecognizesInsertOfOther);
         addReplacements(nodes.subList(1, 3), Release.CURRENT);
         steps.add(() -> assertFinalizeIsBlockedBy(localCluster.findLeader()));
         addReplacements(coordinators.subList(0, 2), Release.CURRENT);
@@ -170,6 +171,19 @@ class RollingUpgradeTest {
                 "DATE_FORMAT(sold_on, IF(discount < 0, 'yyyy', 'MM')) = '2027'")) {
             currentNode.assertEveryReplicaReturns(
                     "SELECT COUNT(*) FROM items WHERE stock_change + 1 = 0 AND " + condition, List.of(List.of("1")));
+        }
+    }
+
+    private void assertEachReleaseRecognizesInsertOfOther() {
+        executeStatement("CREATE TABLE notes (id INT, note STRING)");
+        for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+            String insert = "INSERT INTO notes WITH LABEL note_%d VALUES (1, 19.99e0)".formatted(nodeIndex);
+            assertThat(cluster.sendRequest(nodeIndex, RawRequest.ofSql(database, insert))
+                            .body())
+                    .contains("Success");
+            assertThat(cluster.sendRequest(1 - nodeIndex, RawRequest.ofSql(database, insert))
+                            .body())
+                    .contains("Label Already Exists");
         }
     }
 
