@@ -22,14 +22,6 @@ def json_key_synonym(cluster: Cluster) -> str:
     return require_value(cluster, "synonym", "INT", b'{"id": 1, "count": 5}', {"format": "json"}, 5)
 
 
-def unrelated_similar_key(cluster: Cluster) -> str:
-    client = cluster.clients[0]
-    client.execute_sql("CREATE TABLE pages (id INT, title STRING)")
-    response = client.send_native_load("pages", "pages", b'{"id": 1, "ttl": 60}', {"format": "json"})
-    require(count_rows(client, "pages") == 1, f"the valid row was rejected: {response}")
-    return str(response)
-
-
 def lone_grouping_point(cluster: Cluster) -> str:
     return require_value(cluster, "grouped", "DECIMAL(12,3)", b"1\t1.234\n", {}, "1234.000")
 
@@ -68,4 +60,4 @@ def abandoned_prepare(cluster: Cluster) -> str:
     return state
 
 
-run_cases([json_key_synonym, unrelated_similar_key, lone_grouping_point, short_excerpt, replay_under_new_label, abandoned_prepare])
+run_cases([json_key_synonym, lone_grouping_point, short_excerpt, replay_under_new_label, abandoned_prepare])

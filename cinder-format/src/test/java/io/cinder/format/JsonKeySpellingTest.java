@@ -51,6 +51,10 @@ class JsonKeySpellingTest {
             timezone, time, 0
             user_agent, user, 0
             item_id, id, 0
+            title, ttl, 0
+            ttl, total, 0
+            groups, gps, 0
+            ad_counter, ad_ctr, 0
             """)
     void rejectsAContractionOfAMissingKey(String columnName, String key, int expectedCount) {
         List<Column> columns =

@@ -2,6 +2,7 @@ package io.cinder.format.json;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSet;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +16,12 @@ public record KeySpelling(String text, List<String> words) {
             Splitter.onPattern("[^\\p{L}\\p{Nd}]|(?<=\\p{Ll})(?=\\p{Lu})").omitEmptyStrings();
 
     private static final CharMatcher VOWELS = CharMatcher.anyOf("aeiou");
+
+    /// Terms of their own, which only look like contractions, as `ttl` does of `title`.
+    private static final ImmutableSet<String> ACRONYMS = ImmutableSet.copyOf(
+            Splitter.on(' ')
+                    .split(
+                            "bpm cdn cpc cpm crc crm css csv ctr cvr dns fps ftp gmv gps gst html http jwt ltv mph mrr msrp nps pdf qps rpm rps rrp rss rtt sdk sms sql ssl ssn tcp tld tls tps ttl xml"));
 
     /// Shorter keys that differ by one letter, such as `id` and `uid`, usually have different meanings.
     private static final int MIN_LENGTH_FOR_EDIT = 3;
@@ -68,6 +75,7 @@ public record KeySpelling(String text, List<String> words) {
     /// among them the last.
     private static boolean isSameOrContracted(String contraction, String word) {
         if (contraction.length() < MIN_LENGTH_FOR_EDIT
+                || ACRONYMS.contains(contraction)
                 || contraction.charAt(0) != word.charAt(0)
                 || !CharMatcher.inRange('a', 'z').matchesAllOf(word)) {
             return contraction.equals(word);
