@@ -66,6 +66,20 @@ class JsonKeySpellingTest {
     }
 
     @Test
+    void rejectsObjectOfWhichOnlyTheDeleteFlagMatches() {
+        List<Column> columns = COLUMNS.subList(0, 1);
+
+        assertThat(parse(
+                                createPlan(columns, "format=json", "jsonpaths=[\"$.id\"]"),
+                                "{\"__op\":\"c\",\"after\":{\"id\":1}}")
+                        .formatOnlyRejection())
+                .contains("matches a column");
+        assertThat(parse(createPlan(columns, "format=json"), "{\"__op\":0,\"after\":{\"id\":1}}")
+                        .formatOnlyRejection())
+                .contains("matches a column");
+    }
+
+    @Test
     void skipsSimilarKeyBesideTheKeyOfItsColumn() {
         String input = "{\"unit_prices\":[1],\" UNIT_PRICE \":2}{\"unit_price\":null,\"unit_prices\":3}{\"id\":4}";
 

@@ -10,6 +10,7 @@ import io.cinder.format.scan.ByteCompression;
 import io.cinder.format.scan.ByteSearch;
 import io.cinder.format.value.Excerpts;
 import io.cinder.format.value.InvalidValueException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Locates the fields of the objects in a sequence of JSON objects and arrays of objects.
@@ -228,7 +229,7 @@ public final class JsonTokenizer implements Tokenizer {
         lastRowEnd = end;
         int duplicateOffset = rowScanner.getDuplicateOffset();
         SimilarKey misspelledKey = rowScanner.findMisspelledKey();
-        if (rowScanner.getMatchCount() == 0) {
+        if (!hasMatchedData()) {
             rejectRecord(
                     start,
                     end,
@@ -243,6 +244,16 @@ public final class JsonTokenizer implements Tokenizer {
             addRowUnlessMisnamed(start);
         }
         return end;
+    }
+
+    /// Returns whether the scanned object has a field other than a delete flag. An object that consists of a flag,
+    /// as `INSERT` sends for a row of defaults, loses no value.
+    private boolean hasMatchedData() {
+        List<Integer> flagFields = mapping.deleteFlagFields();
+        int matchCount = rowScanner.getMatchCount();
+        return matchCount > flagFields.size()
+                || matchCount > flagFields.stream().filter(table::isFieldSet).count()
+                || (matchCount > 0 && !hasPaths && !rowScanner.hasUnknownKey());
     }
 
     private void addRowUnlessMisnamed(int start) {
