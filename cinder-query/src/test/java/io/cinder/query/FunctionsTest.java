@@ -84,6 +84,17 @@ class FunctionsTest {
         assertEvaluatedLocally("sign", "CAST(id AS DOUBLE) * 2", "1");
     }
 
+    @Test
+    void keepsNumericListOnBooleanOffReplicasAtLevel2() {
+        loadTable(2);
+        cluster.tables.setFeatureLevel(FeatureLevel.LEVEL_2);
+        String sql = "SELECT id FROM t WHERE (id > 0) IN (1, 77)";
+
+        assertThat(cluster.queryRows(sql)).containsExactly("1");
+        String plan = String.join(" ", cluster.queryRows("EXPLAIN " + sql));
+        assertThat(plan.lastIndexOf("77")).isBetween(0, plan.indexOf("Gather"));
+    }
+
     private void assertEvaluatedLocally(String function, String arguments, String expected) {
         String sql = "SELECT %s(%s) FROM t WHERE id = 1".formatted(function, arguments);
         assertThat(cluster.queryRows(sql)).containsExactly(expected);

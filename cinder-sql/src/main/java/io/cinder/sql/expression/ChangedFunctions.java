@@ -20,10 +20,13 @@ public final class ChangedFunctions {
         return function + CORRECTED_SUFFIX;
     }
 
-    /// Returns the SQL name of a corrected function that `expression` calls.
+    /// Returns the SQL name of a corrected function that `expression` calls, or of a call that fails in release 0.2.0.
     public static Optional<String> findCorrectedFunction(Expression expression) {
         if (!(expression instanceof Expression.Call call)) {
             return Optional.empty();
+        }
+        if (isNumericListOnBoolean(call)) {
+            return Optional.of("in");
         }
         String name = call.function();
         Optional<String> found = name.endsWith(CORRECTED_SUFFIX)
@@ -33,6 +36,31 @@ public final class ChangedFunctions {
             found = findCorrectedFunction(call.arguments().get(index));
         }
         return found;
+    }
+
+    /// Release 0.2.0 cannot compile `flag IN (0, 2)`, which is an OR of equalities.
+    private static boolean isNumericListOnBoolean(Expression.Call call) {
+        return call.function().equals("or")
+                && call.arguments().stream().allMatch(ChangedFunctions::isEqualityOfBoolean)
+                && call.arguments().stream()
+                                .map(equality ->
+                                        ((Expression.Call) equality).arguments().getFirst())
+                                .distinct()
+                                .count()
+                        == 1
+                && call.arguments().stream()
+                        .anyMatch(equality -> !((Expression.Call) equality)
+                                .arguments()
+                                .getLast()
+                                .type()
+                                .equals(DataType.BOOLEAN));
+    }
+
+    private static boolean isEqualityOfBoolean(Expression expression) {
+        return expression instanceof Expression.Call call
+                && call.function().equals("=")
+                && call.arguments().getFirst().type().equals(DataType.BOOLEAN)
+                && call.arguments().getLast() instanceof Expression.Constant;
     }
 
     /// Returns whether a replica of release 0.1.0 could fail or compute another value for `expression`, which calls no
