@@ -8,6 +8,7 @@ import java.util.Optional;
 /// @param definer the user whose privileges apply to the tables of `sql`
 /// @param defaultDatabase the database of the unqualified table names in `sql`
 /// @param sources the columns that `sql` can see; coordinators record them from feature level 3
+/// @param definerCreationIndex tells the definer from a later user of that name; 0 if it precedes feature level 3
 public record ViewDefinition(
         String name,
         String definer,
@@ -15,7 +16,8 @@ public record ViewDefinition(
         String sql,
         List<ViewColumn> columns,
         String comment,
-        List<Source> sources) {
+        List<Source> sources,
+        long definerCreationIndex) {
     /// A table or a view with the columns that it had when the view was created. Later ones would change the meaning
     /// of `*`, of a `NATURAL` join and of unqualified names. Columns that the query cannot use may be omitted.
     public record Source(String databaseName, String name, List<String> columnNames) {}
@@ -26,7 +28,7 @@ public record ViewDefinition(
 
     public ViewDefinition(
             String name, String definer, String defaultDatabase, String sql, List<ViewColumn> columns, String comment) {
-        this(name, definer, defaultDatabase, sql, columns, comment, List.of());
+        this(name, definer, defaultDatabase, sql, columns, comment, List.of(), 0);
     }
 
     public Optional<Source> findSource(String databaseName, String sourceName) {
@@ -37,7 +39,8 @@ public record ViewDefinition(
     }
 
     public ViewDefinition withSources(List<Source> newSources) {
-        return new ViewDefinition(name, definer, defaultDatabase, sql, columns, comment, newSources);
+        return new ViewDefinition(
+                name, definer, defaultDatabase, sql, columns, comment, newSources, definerCreationIndex);
     }
 
     /// For a default database that is renamed.
@@ -49,6 +52,6 @@ public record ViewDefinition(
                         ? new Source(databaseName, source.name(), source.columnNames())
                         : source)
                 .toList();
-        return new ViewDefinition(name, definer, databaseName, sql, columns, comment, renamed);
+        return new ViewDefinition(name, definer, databaseName, sql, columns, comment, renamed, definerCreationIndex);
     }
 }

@@ -43,7 +43,8 @@ import java.util.Map;
 /// - Routine loads: `RoutineLoadJob.columnTypes`, `Position.consumedRange`.
 /// - Views: `ViewDefinition.sources`, which finalizing adds to earlier views.
 /// - The version history: wall times that may descend, and `CLOCK_STEP` records.
-/// - Users: `creationIndex`, which is compared with `beginIndex` of transactions and `ownerIndex` of routine loads.
+/// - Users: `creationIndex`, which is compared with `beginIndex` of transactions, `ownerIndex` of routine loads and
+///   `definerCreationIndex` of views.
 ///
 /// These need no level, because earlier releases ignore them and their zero values mean the earlier behavior:
 ///

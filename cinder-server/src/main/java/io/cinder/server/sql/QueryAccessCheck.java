@@ -28,10 +28,15 @@ final class QueryAccessCheck implements QuerySession.AccessCheck {
             context.getAccount().checkPrivilege(Privilege.SELECT, databaseName, tableName);
             return;
         }
-        Optional<UserAccount> definer = context.await(authenticator.findAccount(view.definer()));
-        if (definer.isEmpty()
-                || !(isSystemDatabase(databaseName)
-                        || definer.get().hasPrivilege(Privilege.SELECT, databaseName, tableName))) {
+        Optional<UserAccount> definer = context.await(authenticator.findAccount(view.definer()))
+                .filter(account -> account.creationIndex() == view.definerCreationIndex());
+        if (definer.isEmpty()) {
+            throw new CinderException(
+                    ErrorCode.ACCESS_DENIED,
+                    "Access denied: user '%s', who defined view '%s', has been dropped; replace the view"
+                            .formatted(view.definer(), view.name()));
+        }
+        if (!isSystemDatabase(databaseName) && !definer.get().hasPrivilege(Privilege.SELECT, databaseName, tableName)) {
             throw new CinderException(
                     ErrorCode.ACCESS_DENIED,
                     "Access denied: user '%s', who defined view '%s', needs the SELECT privilege on %s.%s"

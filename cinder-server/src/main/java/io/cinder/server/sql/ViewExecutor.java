@@ -84,7 +84,9 @@ public record ViewExecutor(QueryExecutor queries) implements StatementExecutor<V
                 requireNonNullElse(defaultDatabase, databaseName),
                 create.sql(),
                 nameColumns(columns, create.columnNames()),
-                create.comment());
+                create.comment(),
+                List.of(),
+                context.getAccount().creationIndex());
         context.callCoordinator(
                 new CreateView(UUID.randomUUID(), databaseName, definition, create.replaces(), create.ifNotExists()));
         return StatementResult.DONE;

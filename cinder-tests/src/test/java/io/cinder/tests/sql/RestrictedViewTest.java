@@ -77,4 +77,36 @@ class RestrictedViewTest {
 
         assertThat(reader.executeQuery(database, sql).rows()).hasToString("[[1, 0]]");
     }
+
+    @Test
+    void storesQuotientAsTheViewShowsIt() {
+        for (String sql : List.of(
+                "CREATE VIEW shares AS SELECT id / salary AS share FROM staff WHERE id = 2",
+                "CREATE TABLE copies (share STRING)",
+                "GRANT SELECT ON shares TO reader_of_" + database,
+                "GRANT LOAD ON copies TO reader_of_" + database)) {
+            cluster.getClient().executeStatement(database, sql);
+        }
+
+        reader.executeStatement(database, "INSERT INTO copies SELECT share FROM shares");
+
+        assertThat(cluster.queryRows(database, "SELECT share FROM copies"))
+                .isEqualTo(cluster.queryRows(database, "SELECT CAST(share AS CHAR) FROM shares"));
+    }
+
+    @Test
+    void givesViewOfDroppedUserNoGrantsOfSuccessor() {
+        String user = "reader_of_" + database;
+        String grant = "GRANT ADMIN ON %s.* TO %s".formatted(database, user);
+        cluster.getClient().executeStatement(database, grant);
+        reader.executeStatement(database, "CREATE VIEW owned AS SELECT store FROM stores");
+        assertThat(cluster.queryRows(database, "SELECT * FROM owned")).containsExactly("1");
+
+        for (String sql : List.of("DROP USER " + user, "CREATE USER " + user + " IDENTIFIED BY 'second'", grant)) {
+            cluster.getClient().executeStatement(database, sql);
+        }
+
+        assertThatThrownBy(() -> cluster.queryRows(database, "SELECT * FROM owned"))
+                .hasMessageContaining("has been dropped");
+    }
 }
