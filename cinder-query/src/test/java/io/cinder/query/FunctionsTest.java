@@ -60,6 +60,20 @@ class FunctionsTest {
     }
 
     @Test
+    void comparesRowsElementByElement() {
+        loadTable(3);
+        assertThat(cluster.queryRows("SELECT id FROM t WHERE (id, id + 1) = (1, 2)"))
+                .containsExactly("1");
+        assertThat(cluster.queryRows("SELECT id FROM t WHERE (id, NULL) <> (1, 2) ORDER BY id"))
+                .containsExactly("0", "2");
+        assertThat(cluster.queryRows("SELECT id FROM t WHERE (id, NULL) <=> (1, NULL)"))
+                .containsExactly("1");
+        assertThat(cluster.queryRows("SELECT a.id FROM t a JOIN t b ON (a.id, 2) = (b.id, b.id)"))
+                .containsExactly("2");
+        assertThatThrownBy(() -> cluster.queryRows("SELECT (1, 2) = (1, 2, 3)")).hasMessageContaining("columnCount=3");
+    }
+
+    @Test
     void bindsRowCountsOfLimit() {
         loadTable(6);
         QuerySession session = SimulatedQueryCluster.createSession(null);

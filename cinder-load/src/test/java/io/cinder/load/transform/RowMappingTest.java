@@ -322,6 +322,9 @@ class RowMappingTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             1123456000 | from_unixtime(x / 1000000000)              | [[1, null, 1970-01-01T00:00:01.123456]]
+            1800000000.1428571 | from_unixtime(x)                   | [[1, null, 2027-01-15T08:00:00.142857]]
+            1800000000142.8571 | from_unixtime(x / 1000)            | [[1, null, 2027-01-15T08:00:00.142857]]
+            1800000000.142857143 | from_unixtime(x)                 | []
             1123456789 | from_unixtime(x / 1000000000)              | []
             1123456789 | from_unixtime(truncate(x / 1000000000, 6)) | [[1, null, 1970-01-01T00:00:01.123456]]
             1123456789 | date(from_unixtime(x / 1000000000))        | [[1, null, 1970-01-01T00:00]]

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/// Makes a stored DATETIME fail where `FROM_UNIXTIME` would round its argument to microseconds. A time that is only
+/// Makes a stored DATETIME fail where `FROM_UNIXTIME` would round nanoseconds to microseconds. A time that is only
 /// formatted, truncated or compared may still round.
 ///
 /// It adds only calls that the replicas of every release evaluate.
@@ -13,6 +13,10 @@ public final class RoundingGuard {
     /// The functions whose result keeps the fraction of a DATETIME argument.
     private static final Set<String> PRESERVING_FUNCTIONS =
             Set.of("case", "coalesce", "least", "greatest", "convert_tz", "timestampadd");
+
+    /// The seconds of a clock, as a DOUBLE, are written with a seventh fractional digit, which that type cannot
+    /// resolve.
+    private static final int MAX_FRACTION_DIGIT_COUNT = 7;
 
     private RoundingGuard() {}
 
@@ -34,15 +38,19 @@ public final class RoundingGuard {
             return seconds;
         }
         Expression source = cast.arguments().getFirst();
-        if (TypeRules.isExact(source.type())
-                && source.type().scale() <= cast.type().scale()) {
+        if (TypeRules.isExact(source.type()) && source.type().scale() <= MAX_FRACTION_DIGIT_COUNT) {
             return seconds;
         }
         var failure = new Expression.Call(
                 "cast",
                 List.of(Expression.Constant.of(
-                        "the argument of FROM_UNIXTIME has more than 6 fractional digits; ROUND or TRUNCATE it")),
+                        "the argument of FROM_UNIXTIME has more than %d fractional digits; ROUND or TRUNCATE it"
+                                .formatted(MAX_FRACTION_DIGIT_COUNT))),
                 cast.type());
-        return binder.bindCall("case", binder.bindCall("<>", cast, source), failure, cast);
+        var tolerated = new Expression.Call(
+                cast.function(),
+                cast.arguments(),
+                DataType.ofDecimal(cast.type().precision() + 1, MAX_FRACTION_DIGIT_COUNT));
+        return binder.bindCall("case", binder.bindCall("<>", tolerated, source), failure, cast);
     }
 }

@@ -4,6 +4,8 @@ import static io.cinder.sql.planner.PlanContext.createError;
 import static io.cinder.sql.planner.Scalar.createCall;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Streams;
 import io.cinder.core.schema.DataType;
 import io.cinder.sql.expression.Casts;
 import io.cinder.sql.expression.Expression.Constant;
@@ -28,6 +30,8 @@ import org.apache.calcite.sql.fun.SqlLikeOperator;
 
 /// Resolves the names in an expression, and reduces its syntax to calls.
 record ScalarBinder(PlanContext context, Scope scope) {
+    private static final ImmutableSet<SqlKind> ROW_COMPARISONS =
+            ImmutableSet.of(SqlKind.EQUALS, SqlKind.NOT_EQUALS, SqlKind.IS_NOT_DISTINCT_FROM);
 
     Scalar bindExpression(SqlNode node) {
         return context.checkSize(bindNode(node));
@@ -100,6 +104,9 @@ record ScalarBinder(PlanContext context, Scope scope) {
 
     private Scalar bindCall(SqlCall call) {
         List<SqlNode> operands = call.getOperandList();
+        if (call.isA(ROW_COMPARISONS) && operands.getFirst().getKind() == SqlKind.ROW) {
+            return bindRowComparison(call);
+        }
         return switch (call.getKind()) {
             case EXISTS -> bindSubquery(Subquery.Kind.EXISTS, List.of(), operands.getFirst());
             case IN, NOT_IN -> negateIf(call.getKind() == SqlKind.NOT_IN, bindMembership(operands));
@@ -109,7 +116,9 @@ record ScalarBinder(PlanContext context, Scope scope) {
             case PLUS_PREFIX -> bindNode(operands.getFirst());
             case MINUS_PREFIX ->
                 createCall("-", new Literal(Constant.of(0L, DataType.TINYINT)), bindNode(operands.getFirst()));
-            case ROW -> throw createError("A list in parentheses can only be an operand of IN");
+            case ROW ->
+                throw createError(
+                        "A list in parentheses can only be an operand of IN, or be compared with another by =, <> or <=>");
             case OVER -> new WindowBinder(context, scope).bindWindowCall(call);
             default ->
                 AggregateBinder.isAggregate(call)
@@ -142,6 +151,19 @@ record ScalarBinder(PlanContext context, Scope scope) {
                 "and",
                 createCall(">=", values.getFirst(), values.get(1)),
                 createCall("<=", values.getFirst(), values.getLast())));
+    }
+
+    private Scalar bindRowComparison(SqlCall call) {
+        List<Scalar> left = bindNodes(listRowElements(call.operand(0)));
+        List<Scalar> right = bindNodes(listRowElements(call.operand(1)));
+        checkColumnCount("The right operand of a comparison", right.size(), left.size());
+        return Conditions.connectOperands(
+                call.getKind() == SqlKind.NOT_EQUALS ? "or" : "and",
+                Streams.<Scalar, Scalar, Scalar>zip(
+                                left.stream(),
+                                right.stream(),
+                                (first, second) -> createCall(getFunctionName(call), first, second))
+                        .toList());
     }
 
     private Scalar bindMembership(List<SqlNode> operands) {
