@@ -10,6 +10,7 @@ import io.cinder.protocol.membership.AddCoordinator;
 import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.protocol.membership.DropCoordinator;
 import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.membership.GetSupportedFeatureLevel;
 import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.membership.ListCoordinators.CoordinatorStatus;
 import io.cinder.protocol.membership.ListCoordinators.Role;
@@ -195,7 +196,19 @@ final class MembershipService {
     }
 
     private CompletableFuture<Empty> checkAddition(Address address) {
-        return checkReleases(members -> MemberReleaseCheck.checkAddition(context.rpc(), members, address));
+        return checkReleases(members -> MemberReleaseCheck.checkAddition(context.rpc(), members, address))
+                .thenCompose(_ -> GetSupportedFeatureLevel.fetchLevel(context.rpc(), address))
+                .thenApply(supportedLevel -> {
+                    // Such a process would become a voter, and then exit at the first entry that it cannot apply.
+                    int featureLevel = context.stateMachine().getFeatureLevel();
+                    if (supportedLevel < featureLevel) {
+                        throw new CinderException(
+                                ErrorCode.INVALID_ARGUMENT,
+                                "The coordinator at address=%s has not reported support for the cluster's featureLevel=%d; upgrade it first"
+                                        .formatted(address, featureLevel));
+                    }
+                    return Empty.INSTANCE;
+                });
     }
 
     private CompletableFuture<Empty> checkReleases(Function<List<CoordinatorStatus>, CompletableFuture<Empty>> check) {

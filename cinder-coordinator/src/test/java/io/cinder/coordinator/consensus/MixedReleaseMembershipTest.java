@@ -48,6 +48,20 @@ class MixedReleaseMembershipTest {
         assertThat(group.callLeader(new ListCoordinators()).coordinators()).hasSize(2);
     }
 
+    @Test
+    void refusesProcessBelowTheFeatureLevelOfTheCluster() {
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 1);
+        Member added = group.addProcesses(1).getFirst();
+        added.supportedFeatureLevel = FeatureLevel.LEVEL_2;
+        simulation.runFor(Duration.ofSeconds(1));
+        var addition = new AddCoordinator(added.getName(), added.getAddress());
+
+        assertThatThrownBy(() -> group.callLeader(addition)).hasMessageContaining("featureLevel=3");
+
+        added.supportedFeatureLevel = FeatureLevel.LEVEL_3;
+        group.callLeader(addition);
+    }
+
     private SimulatedGroup startGroupAtLevel1(int memberCount) {
         SimulatedGroup group = SimulatedGroup.startGroup(simulation, memberCount);
         group.getMembers().forEach(member -> member.setFeatureLevel(FeatureLevel.LEVEL_1));
