@@ -13,6 +13,7 @@ import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.correction.DeleteRows;
 import io.cinder.protocol.correction.EarlierSnapshots;
+import io.cinder.protocol.correction.FindUncountedDelete;
 import io.cinder.protocol.correction.PurgeHistory;
 import io.cinder.protocol.correction.RevertLoads;
 import io.cinder.protocol.correction.ScanLabels;
@@ -175,6 +176,18 @@ class CorrectionTest {
                         .map(CommitTransaction::transactionId)
                         .filter(affected::contains))
                 .containsExactly(earlier.transactionId());
+    }
+
+    @Test
+    void tellsOverlappingRetryOfDeleteThatItHadNoEffect() {
+        cluster.commitLoad(table, "first", 0);
+        List<DeleteRows> attempts = List.of(createDelete("erase", "a"), createDelete("erase", "a"));
+        attempts.forEach(cluster::call);
+
+        assertThat(attempts)
+                .map(attempt -> cluster.call(new FindUncountedDelete(table.id(), attempt.requestId()))
+                        .isRepeat())
+                .containsExactly(false, true);
     }
 
     @Test

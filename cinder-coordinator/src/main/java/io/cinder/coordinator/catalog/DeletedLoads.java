@@ -21,8 +21,9 @@ public final class DeletedLoads {
 
     /// @param afterIndex exclusive
     /// @param requestId of the `DELETE` at `lastIndex`
+    /// @param isRepeat whether that `DELETE` found its label committed, and had no effect
     private record CommitRange(
-            long afterIndex, long lastIndex, @Nullable UUID requestId) {}
+            long afterIndex, long lastIndex, @Nullable UUID requestId, boolean isRepeat) {}
 
     /// @param uncountedRanges the commits between the count of a `DELETE` and its own commit, oldest first
     private record Stored(DeleteRows.MatchedLoads matched, List<CommitRange> uncountedRanges, long lastDeleteIndex) {}
@@ -47,27 +48,42 @@ public final class DeletedLoads {
         // A partition that was recovered since the count has older commits.
         long countedIndex = table.getHistoryStartIndex() > matched.snapshotIndex() ? 0 : matched.snapshotIndex();
         if (table.copyPartitions().stream().anyMatch(partition -> partition.getLastCommitIndex() > countedIndex)) {
-            ranges.add(new CommitRange(countedIndex, store.getLogIndex(), command.requestId()));
+            ranges.add(new CommitRange(countedIndex, store.getLogIndex(), command.requestId(), false));
         } else if (Math.max(lastRemovalIndex, table.getLastDropIndex()) > countedIndex) {
             // The count is too high, but has missed no load.
-            ranges.add(new CommitRange(store.getLogIndex(), store.getLogIndex(), command.requestId()));
+            ranges.add(new CommitRange(store.getLogIndex(), store.getLogIndex(), command.requestId(), false));
         }
+        writeRecord(table, stored.matched().addLoads(matched), ranges, store.getLogIndex());
+    }
+
+    /// Records a `DELETE` whose label another attempt has committed during its count.
+    public void addRepeat(TableState table, DeleteRows command) {
+        Stored stored = readRecord(table.getId());
+        List<CommitRange> ranges = new ArrayList<>(stored.uncountedRanges());
+        ranges.add(new CommitRange(store.getLogIndex(), store.getLogIndex(), command.requestId(), true));
+        writeRecord(table, stored.matched(), ranges, stored.lastDeleteIndex());
+    }
+
+    private void writeRecord(
+            TableState table, DeleteRows.MatchedLoads matched, List<CommitRange> ranges, long lastDeleteIndex) {
         if (ranges.size() > MAX_UNCOUNTED_RANGE_COUNT) {
             CommitRange first = ranges.removeFirst();
             CommitRange second = ranges.removeFirst();
             ranges.addFirst(new CommitRange(
-                    Math.min(first.afterIndex(), second.afterIndex()), second.lastIndex(), second.requestId()));
+                    Math.min(first.afterIndex(), second.afterIndex()),
+                    second.lastIndex(),
+                    second.requestId(),
+                    second.isRepeat()));
         }
-        records.putValue(
-                table.getId().value(), new Stored(stored.matched().addLoads(matched), ranges, store.getLogIndex()));
+        records.putValue(table.getId().value(), new Stored(matched, ranges, lastDeleteIndex));
     }
 
     public FindUncountedDelete.Response findUncountedDelete(FindUncountedDelete request) {
-        return new FindUncountedDelete.Response(readRecord(request.tableId()).uncountedRanges().stream()
+        return readRecord(request.tableId()).uncountedRanges().stream()
                 .filter(range -> request.requestId().equals(range.requestId()))
-                .mapToLong(CommitRange::lastIndex)
+                .map(range -> new FindUncountedDelete.Response(range.lastIndex(), range.isRepeat()))
                 .findAny()
-                .orElse(0));
+                .orElse(new FindUncountedDelete.Response(0, false));
     }
 
     /// The deletes of one table.

@@ -91,6 +91,9 @@ public record RemovalCommands(
         Optional<CommittedLoad> original = label == null ? Optional.empty() : labels.findLoad(table, label);
         if (original.isPresent()) {
             command.checkRepeats(original.get());
+            if (store.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
+                catalog.getDeletedLoads().addRepeat(table, command);
+            }
             return;
         }
         for (Column column : command.predicate().columns()) {

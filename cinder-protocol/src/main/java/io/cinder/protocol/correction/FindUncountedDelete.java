@@ -10,5 +10,6 @@ import java.util.UUID;
 public record FindUncountedDelete(TableId tableId, UUID requestId)
         implements LinearizableRead<FindUncountedDelete.Response> {
     /// @param commitIndex of the `DELETE`, which is the first command of its log entry; 0 if its count is exact
-    public record Response(long commitIndex) {}
+    /// @param isRepeat whether another attempt had committed its label by then
+    public record Response(long commitIndex, boolean isRepeat) {}
 }

@@ -34,6 +34,7 @@ import io.cinder.sql.statement.SqlText;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -59,13 +60,9 @@ record RowDeleter(QueryExecutor queries, StatementContext context) {
         RowPredicate predicate = createPredicate(statement.condition(), databaseName, table, now);
         var command = new DeleteRows(
                 UUID.randomUUID(), table.id(), predicate, label, DeleteRows.computeFingerprint(statement.condition()));
-        if (label != null) {
-            CommittedLoad original = context.callCoordinator(new GetLabelState(table.databaseId(), label, table.id()))
-                    .load();
-            if (original != null) {
-                command.checkRepeats(original);
-                return StatementResult.ofDuplicate(label, original);
-            }
+        Optional<StatementResult.Done> duplicate = findDuplicate(table, command);
+        if (duplicate.isPresent()) {
+            return duplicate.get();
         }
         ChangedFunctions.findCorrectedFunction(RowPredicates.decodeCondition(predicate))
                 .ifPresent(function -> FeatureLevel.checkEnabled(
@@ -86,7 +83,12 @@ record RowDeleter(QueryExecutor queries, StatementContext context) {
         var result = new StatementResult.Done(matches.rowCount(), "");
         if (matches.loads() != null) {
             result = correctCount(
-                    result, command, tableName, statement.condition(), () -> context.hasSameName(databaseName, table));
+                    result,
+                    table,
+                    command,
+                    tableName,
+                    statement.condition(),
+                    () -> context.hasSameName(databaseName, table));
         }
         // The condition may quote the values that are being deleted.
         LOG.info(
@@ -99,17 +101,34 @@ record RowDeleter(QueryExecutor queries, StatementContext context) {
         return result;
     }
 
+    private Optional<StatementResult.Done> findDuplicate(TableDescriptor table, DeleteRows command) {
+        Label label = command.label();
+        if (label == null) {
+            return Optional.empty();
+        }
+        Optional<CommittedLoad> original =
+                Optional.ofNullable(context.callCoordinator(new GetLabelState(table.databaseId(), label, table.id()))
+                        .load());
+        original.ifPresent(command::checkRepeats);
+        return original.map(load -> StatementResult.ofDuplicate(label, load));
+    }
+
     /// Counts again in the snapshot before the commit, if the table has changed since the first count.
     private StatementResult.Done correctCount(
             StatementResult.Done counted,
+            TableDescriptor table,
             DeleteRows command,
             String tableName,
             String condition,
             BooleanSupplier hasSameName) {
         boolean isEvaluating = false;
         try {
-            long commitIndex = context.callCoordinator(new FindUncountedDelete(command.tableId(), command.requestId()))
-                    .commitIndex();
+            FindUncountedDelete.Response outcome =
+                    context.callCoordinator(new FindUncountedDelete(command.tableId(), command.requestId()));
+            if (outcome.isRepeat()) {
+                return findDuplicate(table, command).orElse(new StatementResult.Done(0, ""));
+            }
+            long commitIndex = outcome.commitIndex();
             if (commitIndex == 0) {
                 return counted;
             }

@@ -13,7 +13,7 @@ public sealed interface StatementResult {
     StatementResult DONE = new Done(0, "");
 
     /// Returns the result of a load whose label is committed with the same payload.
-    static StatementResult ofDuplicate(Label label, CommittedLoad original) {
+    static Done ofDuplicate(Label label, CommittedLoad original) {
         return new Done(
                 0,
                 "Label Already Exists: label=%s txnId=%s %sdataRemoved=%s"
