@@ -9,10 +9,10 @@
 | `csv_with_names_and_types` without types dropped the first row | A bug. A line of types with a field that starts like a number or date is refused. A row of only words still passes as types, whose names differ among writers. `CsvTest.refusesARowInPlaceOfTheLineOfTypes` |
 | `x = x + 1` gives NULL for an absent key, although `x` has a `DEFAULT` | Repeats. Unchanged: the expression reads the field, not the column |
 | `trim_double_quotes` makes `"\N"` NULL | Repeats. Unchanged: such quotes are removed first, and protect nothing |
-| A one-column file with CR line ends is one row | Repeats. Unchanged: CR is valid in a value, and no byte is lost |
+| A one-column file with CR line ends is one row | A bug. An input without any LF is refused if an unquoted CR is within its only field. `CsvTest.refusesOneColumnWhoseLinesEndWithCarriageReturns` |
 | xz and `bzip2 -1` without `compress_type` get no hint | Repeats. Unchanged: both are refused |
 
 Not tried: a file to which fastparquet appended, the earlier finds through Kafka, ARM vectors, and extreme values through the MySQL
 binary protocol.
 
-**Cost.** Three kinds of input that loaded wrongly are now refused.
+**Cost.** Four kinds of input that loaded wrongly are now refused.

@@ -62,12 +62,14 @@ final class CsvFormat implements TextFormat {
         private final CsvPreamble preamble;
         private CsvLayout layout;
         private boolean needsSpacingCheck;
+        private boolean isInFirstLine;
 
         CsvBoundaryFinder(CsvLayout layout, boolean atInputStart) {
             this.layout = layout;
             preamble = atInputStart
                     ? new CsvPreamble(layout, options.skippedLineCount(), options.headerLineCount())
                     : new CsvPreamble(layout, 0, 0);
+            isInFirstLine = atInputStart && preamble.isComplete();
             needsSpacingCheck = atInputStart && !options.trimSpaceDeclared();
         }
 
@@ -87,6 +89,10 @@ final class CsvFormat implements TextFormat {
                 }
             }
             int recordEnd = last ? end : CsvBoundaries.findLastBoundary(options.csvSyntax(), buffer, recordStart, end);
+            if (isInFirstLine && recordEnd > recordStart) {
+                isInFirstLine = false;
+                layout.checkLineEndings(buffer, recordStart, recordEnd);
+            }
             if (needsSpacingCheck && recordEnd > recordStart) {
                 needsSpacingCheck = false;
                 CsvHeader header = preamble.getHeader();

@@ -234,6 +234,16 @@ class CsvTest {
     }
 
     @Test
+    void refusesOneColumnWhoseLinesEndWithCarriageReturns() {
+        InputPlan plan = createPlan(List.of(new Column(0, "name", DataType.STRING, true)));
+
+        assertThatThrownBy(() -> parse(plan, "a\rb\rc\r")).hasMessageContaining("set line_delimiter");
+        for (String input : List.of("a\rb\n", "\"a\rb\"")) {
+            assertThat(parse(plan, input).getValidRows()).containsExactly(List.of("a\rb"));
+        }
+    }
+
+    @Test
     void fillsAbsentColumnsWithDefaults() {
         List<Column> columns = List.of(
                 new Column(0, "id", DataType.INT, false),

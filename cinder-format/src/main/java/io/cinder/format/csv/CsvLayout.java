@@ -1,5 +1,7 @@
 package io.cinder.format.csv;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
@@ -8,6 +10,7 @@ import io.cinder.format.convert.FieldMapping;
 import io.cinder.format.convert.FieldTable;
 import io.cinder.format.convert.RejectionLog;
 import io.cinder.format.convert.Tokenizer;
+import io.cinder.format.scan.ByteSearch;
 import io.cinder.format.value.Excerpts;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,6 +33,20 @@ public record CsvLayout(CsvSyntax syntax, FieldMapping mapping, int optionalFiel
     @Override
     public Tokenizer createTokenizer(FieldTable table, RejectionLog rejections) {
         return new CsvTokenizer(this, table, rejections);
+    }
+
+    /// Throws if a whole input would load as one value because its lines end with CR. With several columns, the
+    /// number of fields shows that.
+    public void checkLineEndings(byte[] buffer, int start, int end) {
+        if (getRequiredFieldCount() == 1
+                && buffer[start] != syntax.quote()
+                && ByteSearch.findFirst(buffer, start, end, syntax.lineDelimiter()) == ByteSearch.NOT_FOUND
+                && CsvDiagnosis.hasBareCarriageReturn(syntax, new String(buffer, start, end - start, ISO_8859_1))) {
+            throw new CinderException(
+                    ErrorCode.MALFORMED_INPUT,
+                    "The " + CsvDiagnosis.CARRIAGE_RETURN_ADVICE
+                            + ", or end the input with a line feed if it is one value");
+        }
     }
 
     /// Fails if the first records have a space after each of several separators, and a string would keep one.
