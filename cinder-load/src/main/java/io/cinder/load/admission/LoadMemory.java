@@ -89,6 +89,11 @@ public final class LoadMemory {
             return heldBytes < maxBytes - maxBytes / 4 - usedBytes;
         }
 
+        /// Returns what the pool would have left if this load were alone.
+        public long getMaxFreeBytes() {
+            return pool.getLimitBytes() - heldBytes;
+        }
+
         /// Charges read-ahead, unless the load has used its share.
         public boolean tryAddBytes(long sizeBytes) {
             boolean isGranted = isWithinShare() && reservation.tryAddBytes(sizeBytes);

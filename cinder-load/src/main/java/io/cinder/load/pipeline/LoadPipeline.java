@@ -317,7 +317,12 @@ public final class LoadPipeline {
                 consumeResult(tasks.remove());
             }
         } catch (CinderException | CompletionException failure) {
-            cancel(CinderException.from(failure));
+            CinderException error = CinderException.from(failure);
+            long workspaceBytes = (long) TaskQueue.WORKSPACE_CHUNK_COUNT * chunkBytes;
+            cancel(
+                    error instanceof OutputMemory.RefusalException refusal
+                            ? refusal.applyLimit(account.getMaxFreeBytes() - workspaceBytes)
+                            : error);
         }
         advance();
     }

@@ -1,5 +1,7 @@
 package io.cinder.load.pipeline;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import java.util.concurrent.locks.ReentrantLock;
@@ -9,6 +11,23 @@ import java.util.concurrent.locks.ReentrantLock;
 /// A refusal would discard all earlier work of the load, and on a busy node each retry would end alike. So one task at
 /// a time may overdraw the pool. The others block, but only for a running task, which itself waits for nothing.
 final class OutputMemory implements AutoCloseable {
+    /// A refusal of `neededBytes`.
+    static final class RefusalException extends CinderException {
+        private final long neededBytes;
+
+        private RefusalException(CinderException refusal, long neededBytes) {
+            super(refusal.getCode(), String.valueOf(refusal.getMessage()));
+            this.neededBytes = neededBytes;
+        }
+
+        /// Returns `LIMIT_EXCEEDED` if the task needs more than `maxBytes`, so that no retry would succeed.
+        CinderException applyLimit(long maxBytes) {
+            return neededBytes > maxBytes
+                    ? new CinderException(ErrorCode.LIMIT_EXCEEDED, String.valueOf(getMessage()), this)
+                    : this;
+        }
+    }
+
     private final MemoryReservation reservation;
     private final ReentrantLock overdraftLock;
 
@@ -33,8 +52,12 @@ final class OutputMemory implements AutoCloseable {
         }
         if (sizeBytes <= maxOverdraftBytes) {
             reservation.forceAddBytes(deltaBytes);
-        } else {
+            return;
+        }
+        try {
             reservation.addBytes(deltaBytes);
+        } catch (CinderException refusal) {
+            throw new RefusalException(refusal, sizeBytes);
         }
     }
 
