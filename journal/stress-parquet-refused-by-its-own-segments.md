@@ -13,3 +13,5 @@ that. The next page was then refused, although the reader needed it only to spil
 **Test.** `ParquetScratchTest`.
 
 **Cost.** The budget can be exceeded by that tenth, during which other shares get only their guarantees.
+
+**Rerun.** Of four pushes of the original files, two were refused before the fix, and none after it.

@@ -1,0 +1,18 @@
+# SEEN-4: nodes of 96 and 128 MiB ran out of heap
+
+**Found by** the runs in [Scale](scale.md). **Reproduced once. The cause was not found.**
+
+All runs had `--small-footprint` and at most 8 cores, which other work shared.
+
+| Run | Heaps, MiB | Result |
+|---|---|---|
+| `bench --scenario overload --nodes 3 --coordinators 1 --request-timeout 1 --warmup 10`, on a disk, while the machine was overloaded | 128 | **One node ended with `OutOfMemoryError`** after a minute, just after it had refused two queries for memory. There is no heap dump |
+| The same with heap dumps enabled, on tmpfs, and with less other work | 112, 128 | No exit |
+| On a disk, with 3 cores for the cluster, stopped after 75 s | 96, 112, 128 | No exit |
+| On a disk, with 8 cores, stopped after 80 s | 128, three times | No exit |
+| `day` on 20 nodes with 5,000 replicas, for 100 s with 5 faults | 96 | No exit. The final check failed, because its largest query exceeded the limit of a small node |
+
+`stress` with its four kinds of stalled connections and unread responses, on one node of 512 MiB with default flags, answered all
+7 dashboard queries. That is too few to exclude the missing response in a connection flood.
+
+**Avoidance.** Use heaps of at least 512 MiB, on which no run ended a node.
