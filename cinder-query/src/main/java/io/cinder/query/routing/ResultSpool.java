@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /// The unread batches of one [ScanAttempt] in a temporary file, which the first write creates. Event loop; one
@@ -32,6 +33,9 @@ final class ResultSpool {
     private final long scanId;
     private final int pageBytes;
     private final Queue<Entry> entries = new ArrayDeque<>();
+    /// Closing empties it, so that a task on a stalled disk keeps at most one batch reachable.
+    private final Queue<ByteBuffer> unwrittenBatches = new ConcurrentLinkedQueue<>();
+
     private CompletableFuture<?> lastOperation = CompletableFuture.allOf();
     private long sizeBytes;
     private long reservedBytes;
@@ -63,7 +67,8 @@ final class ResultSpool {
         long position = sizeBytes;
         long addedBytes = batches.stream().mapToLong(ByteBuffer::remaining).sum();
         sizeBytes += addedBytes;
-        CompletableFuture<Void> result = runOperation(addedBytes, () -> writeBatches(batches, position, addedBytes))
+        unwrittenBatches.addAll(batches);
+        CompletableFuture<Void> result = runOperation(addedBytes, () -> writeBatches(position, addedBytes))
                 .thenAccept(entries::addAll);
         Cancellable timer = environment
                 .scheduler()
@@ -86,6 +91,7 @@ final class ResultSpool {
     }
 
     void close() {
+        unwrittenBatches.clear();
         if (sizeBytes > 0) {
             sizeBytes = 0;
             var _ = lastOperation
@@ -108,14 +114,14 @@ final class ResultSpool {
         return result;
     }
 
-    private List<Entry> writeBatches(List<ByteBuffer> batches, long startPosition, long addedBytes) throws IOException {
+    private List<Entry> writeBatches(long startPosition, long addedBytes) throws IOException {
         checkSpace(addedBytes);
         if (file == null) {
             file = environment.disk().createTemporaryFile("spool-scan-" + Long.toHexString(scanId));
         }
         List<Entry> written = new ArrayList<>();
         long position = startPosition;
-        for (ByteBuffer batch : batches) {
+        for (ByteBuffer batch = unwrittenBatches.poll(); batch != null; batch = unwrittenBatches.poll()) {
             written.add(new Entry(position, batch.remaining(), StoredFormats.computeChecksum(batch)));
             file.writeFully(position, batch.duplicate());
             position += batch.remaining();
