@@ -26,5 +26,21 @@ would change which rows a stored `DELETE` removes.
 
 **Cost.** The steps above `Gather` of long queries have one processor less. A scan pool can grow by 16 threads per processor.
 
-**Remains.** Until its timeout, a load with a slow expression keeps its workers, so several of them delay other loads of
-their node. A purge evaluates stored conditions without a timeout.
+## Loads and purges
+
+**Cause.** Loads with a slow expression took all workspaces and threads of their node until their timeouts. A purge or a backup
+evaluated stored conditions without any check.
+
+**Fix.** Tasks with expressions leave one workspace to those without, and tasks with the same expressions leave another. One that
+runs for 500 ms gives its place in the thread pool to the next. A purge ends a slow condition 30 s after its last poll, and a backup
+when it is cancelled.
+
+**Rejected.** Preempting a slow task: it has consumed its input, and waits with its workspace, whose memory is the limit.
+
+**Test.** `TaskQueueTest` and `PurgeInTransitTest.endsSlowConditionOnlyAfterItsPassIsNoLongerPolled`.
+
+**Cost.** Pushes with the same expressions, and each Kafka job, run up to two tasks fewer at once.
+
+**Remains.** Loads with two different slow expressions still delay other pushes with expressions, and Kafka loads. So does one
+on a node with only two workspaces. Large slow pushes also hold the admission of their user and table, and that of backlogs. A
+slow file load delays other file loads.

@@ -148,8 +148,13 @@ public final class StorageService {
                 context.environment().memory().getPool(MemoryShare.COMPACTION), segments, replicas, verifier, finder);
         lifecycle.registerHandler(
                 PollPurgePass.class,
-                new PurgeService(context.clusterEpoch(), pending, checkpointer, subscriber::getAppliedIndex, eraser)
-                        ::pollPass);
+                new PurgeService(
+                        context.environment().scheduler(),
+                        context.clusterEpoch(),
+                        pending,
+                        checkpointer,
+                        subscriber::getAppliedIndex,
+                        eraser)::pollPass);
     }
 
     public PieceMerger getPieceMerger() {

@@ -2,6 +2,7 @@ package io.cinder.storage;
 
 import static io.cinder.storage.StorageCluster.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.core.id.TableId;
 import io.cinder.protocol.correction.PollPurgePass;
@@ -20,6 +21,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,7 +40,7 @@ class PurgeInTransitTest {
     @BeforeEach
     void removeAllRowsInPurges() {
         for (int nodeIndex : ALL_NODES) {
-            cluster.getService(nodeIndex).servePurges((segment, _) -> {
+            cluster.getService(nodeIndex).servePurges((segment, _, _) -> {
                 var rows = new BitSet();
                 rows.set(0, (int) segment.getRowCount());
                 return rows.isEmpty() ? Map.of() : Map.of(0, rows);
@@ -115,6 +117,28 @@ class PurgeInTransitTest {
         assertPurgeLeavesNoRows(this::deliverFrames);
     }
 
+    @Test
+    void endsSlowConditionOnlyAfterItsPassIsNoLongerPolled() {
+        cluster.runLoads(1, 10, ALL_NODES);
+        var activityCheck = new AtomicReference<Runnable>();
+        cluster.getNode(0).kill();
+        cluster.restartNode(0);
+        cluster.getService(0).servePurges((_, _, checkActive) -> {
+            activityCheck.set(checkActive);
+            return Map.of();
+        });
+        PollPurgePass request = createPass(1);
+        for (int pollCount = 0; pollCount < 10; pollCount++) {
+            simulation.runFor(Duration.ofSeconds(10));
+            cluster.callNode(0, request);
+        }
+        activityCheck.get().run();
+
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertThatThrownBy(activityCheck.get()::run).hasMessageContaining("not polled");
+    }
+
     private void delayFramesBetweenNodes(Predicate<Frame> filter) {
         List<Address> addresses = IntStream.of(ALL_NODES)
                 .mapToObj(nodeIndex -> cluster.getNode(nodeIndex).getAddress())
@@ -131,7 +155,7 @@ class PurgeInTransitTest {
         cluster.getNode(0).kill();
         cluster.getNode(0).getDisk().restoreSnapshot(snapshot);
         cluster.restartNode(0);
-        cluster.getService(0).servePurges((_, _) -> Map.of());
+        cluster.getService(0).servePurges((_, _, _) -> Map.of());
         simulation.runFor(Duration.ofSeconds(1));
     }
 

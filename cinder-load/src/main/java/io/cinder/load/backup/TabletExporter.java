@@ -230,7 +230,9 @@ final class TabletExporter {
     }
 
     private Map<Integer, BitSet> findRemovedRows(Segment segment) {
-        return task.removals().isEmpty() ? Map.of() : removedRowFinder.findRemovedRows(segment, task.removals());
+        return task.removals().isEmpty()
+                ? Map.of()
+                : removedRowFinder.findRemovedRows(segment, task.removals(), onStep);
     }
 
     private Map<String, TabletIndex.FileEntry> listFiles() {

@@ -15,6 +15,7 @@ import io.cinder.protocol.metadata.TableDefinition;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -279,7 +280,10 @@ public final class LoadPipeline {
                 taskNanos.addAndGet(context.scheduler().getNanoTime() - startNanos);
             }
         };
-        TaskQueue.Submission<TaskResult> submission = context.tasks().queueTask(selectWorkClass(), task);
+        Object expressionKey = options.hasExpressions()
+                ? Arrays.asList(options.assignments(), options.precedingFilter(), options.where())
+                : null;
+        TaskQueue.Submission<TaskResult> submission = context.tasks().queueTask(selectWorkClass(), expressionKey, task);
         tasks.add(new Task(taskIndex, next, grantedBytes, submission));
         grantedBytes = 0;
         hasMoreOutput = false;

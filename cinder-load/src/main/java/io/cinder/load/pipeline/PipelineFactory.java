@@ -112,8 +112,10 @@ public final class PipelineFactory {
     }
 
     /// Runs `task` on a worker, with the scratch memory that pipelines use.
-    public <T> CompletableFuture<T> submitTask(Function<TaskWorkspace, T> task) {
-        return context.tasks().submitTask(/* isBacklog= */ false, task);
+    ///
+    /// @param expressionKey equal for tasks with the same expressions
+    public <T> CompletableFuture<T> submitTask(Object expressionKey, Function<TaskWorkspace, T> task) {
+        return context.tasks().submitTask(/* isBacklog= */ false, expressionKey, task);
     }
 
     public LoadMemory getMemory() {

@@ -90,7 +90,11 @@ final class SegmentBuffer {
         List<EncodedSegment> flushed = segments;
         long sizeBytes = bufferedBytes;
         CompletableFuture<List<EncodedSegment>> prepared = !isLast && hasTinySegments()
-                ? context.tasks().submitTask(ticket.isBacklog(), workspace -> workspace.mergeByTablet(schema, flushed))
+                ? context.tasks()
+                        .submitTask(
+                                ticket.isBacklog(),
+                                /* expressionKey= */ null,
+                                workspace -> workspace.mergeByTablet(schema, flushed))
                 : CompletableFuture.completedFuture(flushed);
         clearBuffer();
         // While memory is free, a large write counts as one chunk, so that it does not stop other flows.

@@ -1,6 +1,7 @@
 package io.cinder.load.pipeline;
 
 import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
@@ -18,11 +19,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /// Limits the running tasks of loads, because each needs a [TaskWorkspace]. It belongs to the event loop.
 ///
 /// Tasks of a backlog get a quarter of the workspaces, so that another task seldom waits for one. Tasks that use the
-/// disk get half, so that the others go on while it hangs.
+/// disk get half, so that the others go on while it hangs. An expression can take minutes, so tasks with expressions
+/// leave one workspace to those without, and tasks with the same expressions leave another.
 final class TaskQueue {
     /// The size of a workspace, in chunks.
     static final int WORKSPACE_CHUNK_COUNT = 7;
@@ -38,14 +41,17 @@ final class TaskQueue {
         }
     }
 
+    private record WaitingTask(@Nullable Object expressionKey, Runnable start) {}
+
     private final Scheduler scheduler;
     private final WorkspacePool workspaces;
     private final MemoryPool pool;
     private final MemoryReservation reservation;
     private final long workspaceBytes;
     private final long maxRunningCount;
-    private final Map<WorkClass, Queue<Runnable>> queues = new EnumMap<>(WorkClass.class);
+    private final Map<WorkClass, Queue<WaitingTask>> queues = new EnumMap<>(WorkClass.class);
     private final Multiset<WorkClass> runningTasks = EnumMultiset.create(WorkClass.class);
+    private final Multiset<Object> runningExpressionKeys = HashMultiset.create();
     private final ReentrantLock overdraftLock = new ReentrantLock(/* fair= */ true);
 
     TaskQueue(Environment environment, PipelineConfig config) {
@@ -64,28 +70,32 @@ final class TaskQueue {
         return Math.ceilDiv(maxRunningCount, 4);
     }
 
-    <T> CompletableFuture<T> submitTask(boolean isBacklog, Function<TaskWorkspace, T> task) {
-        return queueTask(isBacklog ? WorkClass.BACKLOG : WorkClass.LOAD, task).result();
+    /// @param expressionKey equal for tasks with the same expressions; null for a task without any
+    <T> CompletableFuture<T> submitTask(
+            boolean isBacklog, @Nullable Object expressionKey, Function<TaskWorkspace, T> task) {
+        return queueTask(isBacklog ? WorkClass.BACKLOG : WorkClass.LOAD, expressionKey, task)
+                .result();
     }
 
-    <T> Submission<T> queueTask(WorkClass workClass, Function<TaskWorkspace, T> task) {
+    <T> Submission<T> queueTask(WorkClass workClass, @Nullable Object expressionKey, Function<TaskWorkspace, T> task) {
         var result = new CompletableFuture<T>();
         Runnable start = () -> {
-            addRunningTasks(workClass, 1);
+            addRunningTasks(workClass, expressionKey, 1);
             Futures.addCallback(
                     workspaces
                             .submitTask(workClass, workspace -> runTask(task, workspace))
                             .whenComplete((_, _) -> {
-                                addRunningTasks(workClass, -1);
+                                addRunningTasks(workClass, expressionKey, -1);
                                 startTasks();
                             }),
                     scheduler,
                     result::complete,
                     result::completeExceptionally);
         };
-        getQueue(workClass).add(start);
+        var waiting = new WaitingTask(expressionKey, start);
+        getQueue(workClass).add(waiting);
         startTasks();
-        return new Submission<>(result, () -> getQueue(workClass).remove(start));
+        return new Submission<>(result, () -> getQueue(workClass).remove(waiting));
     }
 
     private <T> T runTask(Function<TaskWorkspace, T> task, TaskWorkspace workspace) {
@@ -97,15 +107,29 @@ final class TaskQueue {
 
     private void startTasks() {
         for (WorkClass workClass : START_ORDER) {
-            Queue<Runnable> queue = getQueue(workClass);
+            Queue<WaitingTask> queue = getQueue(workClass);
             while (!queue.isEmpty() && hasFreeWorkspace(workClass)) {
-                queue.remove().run();
+                WaitingTask next = queue.stream()
+                        .filter(this::isWithinExpressionLimits)
+                        .findFirst()
+                        .orElse(null);
+                if (next == null) {
+                    break;
+                }
+                queue.remove(next);
+                next.start().run();
             }
         }
     }
 
-    private Queue<Runnable> getQueue(WorkClass workClass) {
+    private Queue<WaitingTask> getQueue(WorkClass workClass) {
         return queues.computeIfAbsent(workClass, _ -> new ArrayDeque<>());
+    }
+
+    private boolean isWithinExpressionLimits(WaitingTask task) {
+        return task.expressionKey() == null
+                || (runningExpressionKeys.size() < maxRunningCount - 1
+                        && runningExpressionKeys.count(task.expressionKey()) < Math.max(1, maxRunningCount - 2));
     }
 
     private boolean hasFreeWorkspace(WorkClass workClass) {
@@ -117,7 +141,10 @@ final class TaskQueue {
                 && (!usesDisk || diskTaskCount < maxRunningCount / 2);
     }
 
-    private void addRunningTasks(WorkClass workClass, int deltaCount) {
+    private void addRunningTasks(WorkClass workClass, @Nullable Object expressionKey, int deltaCount) {
+        if (expressionKey != null) {
+            runningExpressionKeys.setCount(expressionKey, runningExpressionKeys.count(expressionKey) + deltaCount);
+        }
         runningTasks.setCount(workClass, runningTasks.count(workClass) + deltaCount);
         reservation.forceAddBytes(deltaCount * workspaceBytes);
     }

@@ -51,6 +51,7 @@ public final class TaskWorkspace {
     private List<Column> batchColumns = List.of();
     private ColumnBatch batch = ColumnBatch.create(List.of(), 0);
     private BooleanSupplier isCancelled = () -> false;
+    private Runnable checkOverrun = () -> {};
     private boolean hasUnknownState;
     private LongConsumer outputMemory = _ -> {};
     private long outputBytes;
@@ -94,6 +95,11 @@ public final class TaskWorkspace {
         return merged;
     }
 
+    /// Sets what each [#checkNotCancelled] of the current task runs.
+    void setOverrunCheck(Runnable check) {
+        checkOverrun = check;
+    }
+
     /// Sets the condition of [#checkNotCancelled] for the current task.
     public void setCancellation(BooleanSupplier condition) {
         isCancelled = condition;
@@ -101,6 +107,7 @@ public final class TaskWorkspace {
 
     /// Throws if the load of the current task has ended.
     public void checkNotCancelled() {
+        checkOverrun.run();
         if (isCancelled.getAsBoolean()) {
             throw new CinderException(ErrorCode.TIMEOUT, "The load has ended");
         }

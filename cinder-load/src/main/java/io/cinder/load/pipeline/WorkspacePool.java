@@ -17,6 +17,9 @@ public final class WorkspacePool {
     /// Allocating a workspace takes milliseconds, which is negligible at this interval.
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
+    /// A task that takes longer, because of a slow expression, no longer counts against the threads of its pool.
+    private static final long OVERRUN_NANOS = Duration.ofMillis(500).toNanos();
+
     private record IdleWorkspace(TaskWorkspace workspace, long lastUseNanos) {}
 
     private final Scheduler scheduler;
@@ -42,6 +45,12 @@ public final class WorkspacePool {
         return workers.submit(workClass, () -> {
             IdleWorkspace idle = idleWorkspaces.pollFirst();
             TaskWorkspace workspace = idle != null ? idle.workspace() : new TaskWorkspace(chunkBytes);
+            long startNanos = scheduler.getNanoTime();
+            workspace.setOverrunCheck(() -> {
+                if (scheduler.getNanoTime() - startNanos >= OVERRUN_NANOS) {
+                    workers.detachCurrentTask();
+                }
+            });
             T result = task.apply(workspace);
             if (workspace.isReusable()) {
                 workspace.setCancellation(() -> false);

@@ -166,7 +166,7 @@ final class ConsumerTask {
 
     /// Halves the records until their segments fit in memory.
     private CompletableFuture<EventEncoder.Result> encodeEvents(Binding binding, PendingEvents events) {
-        return context.encodeEvents(events, binding.mapping(), job.spec().errorTolerance(), () -> stopped)
+        return context.encodeEvents(job.spec(), events, binding.mapping(), () -> stopped)
                 .exceptionallyCompose(failure -> {
                     ErrorCode code = CinderException.from(failure).getCode();
                     if ((code != ErrorCode.LIMIT_EXCEEDED && code != ErrorCode.OVERLOADED)

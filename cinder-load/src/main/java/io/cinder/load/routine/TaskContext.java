@@ -61,14 +61,13 @@ record TaskContext(Loader loader, EventLog.Connector connector, RoutineLoadConfi
     }
 
     CompletableFuture<EventEncoder.Result> encodeEvents(
-            PendingEvents events,
-            Supplier<RowMapping> mapping,
-            RoutineLoadSpec.ErrorTolerance tolerance,
-            BooleanSupplier isCancelled) {
+            RoutineLoadSpec spec, PendingEvents events, Supplier<RowMapping> mapping, BooleanSupplier isCancelled) {
+
         int maxPartitionCount = loader.transactions().getConfig().maxNewPartitionCount();
-        return loader.pipelines().submitTask(workspace -> {
+        return loader.pipelines().submitTask(spec, workspace -> {
             workspace.setCancellation(isCancelled);
-            return new EventEncoder(workspace).encodeEvents(events, mapping.get(), tolerance, maxPartitionCount);
+            return new EventEncoder(workspace)
+                    .encodeEvents(events, mapping.get(), spec.errorTolerance(), maxPartitionCount);
         });
     }
 

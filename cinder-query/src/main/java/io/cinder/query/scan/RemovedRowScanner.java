@@ -22,10 +22,10 @@ import java.util.function.BiConsumer;
 /// Gives a purge the rows that scans skip. It bypasses the chunk cache.
 public record RemovedRowScanner(QueryMemoryPool memoryPool) implements RemovedRowFinder {
     @Override
-    public Map<Integer, BitSet> findRemovedRows(Segment segment, List<RowRemoval> removals) {
+    public Map<Integer, BitSet> findRemovedRows(Segment segment, List<RowRemoval> removals, Runnable checkActive) {
         MemoryAccount memory = memoryPool.openAccount("a purge");
         try {
-            var filter = new RemovalFilter(removals, new ExecutionContext(memory, () -> {}));
+            var filter = new RemovalFilter(removals, new ExecutionContext(memory, checkActive));
             Range<TransactionId> transactionIds = segment.readTransactionRange();
             Map<Integer, BitSet> removedRows = new HashMap<>();
             for (int index = 0; index < segment.getRowGroupCount(); index++) {

@@ -216,7 +216,8 @@ class ErasureTest {
             Segment segment, List<RowRemoval> removals, long maxQueryBytes) {
         MemoryPool pool =
                 new Simulation(1).addProcess("node").getEnvironment().memory().getPool(MemoryShare.QUERY);
-        return new RemovedRowScanner(new QueryMemoryPool(pool, maxQueryBytes)).findRemovedRows(segment, removals);
+        return new RemovedRowScanner(new QueryMemoryPool(pool, maxQueryBytes))
+                .findRemovedRows(segment, removals, () -> {});
     }
 
     private static Segment eraseRows(Segment segment, RowRemoval removal) throws IOException {

@@ -2,7 +2,11 @@ package io.cinder.storage.purge;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.correction.PollPurgePass;
 import io.cinder.protocol.correction.ReadPurgeScope;
@@ -15,6 +19,7 @@ import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.store.SegmentStore;
 import io.cinder.storage.store.StorageDisk;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class PurgeService {
     private static final int MAX_PASS_COUNT = 16;
 
+    /// Exceeds the time in which a caller replaces a lost poll.
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(30);
+
     private enum Phase {
         STARTING,
         RELEASING_FILES,
@@ -42,12 +50,24 @@ public final class PurgeService {
         Phase phase = Phase.STARTING;
         CompletableFuture<?> step = CompletableFuture.allOf();
         boolean hasErasedRows;
+        Cancellable pollTimer = () -> {};
+
+        /// Workers read it too.
+        volatile boolean isAbandoned;
 
         /// The published version of each replica that had a gap when the pass started.
         @Nullable
         Map<Replica, Long> requiredVersions;
+
+        void checkActive() {
+            if (isAbandoned) {
+                throw new CinderException(
+                        ErrorCode.TIMEOUT, "The purge was not polled within pollTimeout=" + POLL_TIMEOUT);
+            }
+        }
     }
 
+    private final Scheduler scheduler;
     private final int epoch;
     private final SegmentStore segments;
     private final ReplicaStore replicas;
@@ -61,11 +81,13 @@ public final class PurgeService {
 
     /// @param appliedIndex supplies the log index through which publish events are applied
     public PurgeService(
+            Scheduler scheduler,
             int epoch,
             PendingStore pending,
             Checkpointer checkpointer,
             LongSupplier appliedIndex,
             ReplicaEraser eraser) {
+        this.scheduler = scheduler;
         this.epoch = epoch;
         this.segments = eraser.segments();
         this.replicas = eraser.replicas();
@@ -81,6 +103,8 @@ public final class PurgeService {
         if (pass.step.isCompletedExceptionally()) {
             return CompletableFuture.failedFuture(pass.step.exceptionNow());
         }
+        pass.pollTimer.cancel();
+        pass.pollTimer = scheduler.schedule(POLL_TIMEOUT, () -> pass.isAbandoned = true);
         passes.putLast(request.passId(), pass);
         if (passes.size() > MAX_PASS_COUNT) {
             passes.pollFirstEntry();
@@ -186,7 +210,11 @@ public final class PurgeService {
                         .thenCompose(_ -> {
                             // A masked rowset can return unchecked, so the pass must be repeated.
                             pass.hasErasedRows |= hasUnservedRowsets(replica);
-                            return eraser.eraseRows(replica, scope, () -> finishedPasses.removePasses(scope.tableId()));
+                            return eraser.eraseRows(
+                                    replica,
+                                    scope,
+                                    () -> finishedPasses.removePasses(scope.tableId()),
+                                    pass::checkActive);
                         })
                         .thenAccept(hasErased -> pass.hasErasedRows |= hasErased);
             }

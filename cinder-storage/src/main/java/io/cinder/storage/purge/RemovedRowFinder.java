@@ -10,5 +10,7 @@ import java.util.Map;
 @FunctionalInterface
 public interface RemovedRowFinder {
     /// Returns the removed rows of each row group that has any, by its index.
-    Map<Integer, BitSet> findRemovedRows(Segment segment, List<RowRemoval> removals);
+    ///
+    /// @param checkActive runs during slow conditions; once it throws, it must do so on every later call
+    Map<Integer, BitSet> findRemovedRows(Segment segment, List<RowRemoval> removals, Runnable checkActive);
 }

@@ -2,6 +2,7 @@ package io.cinder.storage.purge;
 
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.runtime.WorkClass;
@@ -38,7 +39,9 @@ public record ReplicaEraser(
     /// Returns whether any of the replica's current rowsets has such values.
     ///
     /// @param beforeErasure runs before each rowset is replaced
-    CompletableFuture<Boolean> eraseRows(Replica replica, ReadPurgeScope.Scope tableScope, Runnable beforeErasure) {
+    /// @param checkActive runs in workers, and throws `TIMEOUT` to end the erasure
+    CompletableFuture<Boolean> eraseRows(
+            Replica replica, ReadPurgeScope.Scope tableScope, Runnable beforeErasure, Runnable checkActive) {
         ReadPurgeScope.Scope scope = tableScope.restrictToTablet(replica.getTabletId());
         CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
         if (replica.isRemoved()) {
@@ -54,17 +57,25 @@ public record ReplicaEraser(
                 .flatMap(rowset -> rowset.getSegments().stream())
                 .toList());
         for (Rowset rowset : replica.getRowsets()) {
-            result = result.thenCompose(hasErased -> replaceRowset(replica, schema, rowset, scope, beforeErasure)
-                    .thenApply(isReplaced -> hasErased || isReplaced));
+            result = result.thenCompose(
+                    hasErased -> replaceRowset(replica, schema, rowset, scope, beforeErasure, checkActive)
+                            .thenApply(isReplaced -> hasErased || isReplaced));
         }
         return result.whenComplete((_, _) -> lease.close());
     }
 
     private CompletableFuture<Boolean> replaceRowset(
-            Replica replica, TableSchema schema, Rowset rowset, ReadPurgeScope.Scope scope, Runnable beforeErasure) {
+            Replica replica,
+            TableSchema schema,
+            Rowset rowset,
+            ReadPurgeScope.Scope scope,
+            Runnable beforeErasure,
+            Runnable checkActive) {
         SegmentFileWriter writer = segments.getDisk(rowset).createWriter();
         return segments.readEntries(
-                        WorkClass.BACKGROUND, List.of(rowset), () -> rewriteSegments(schema, rowset, scope, writer))
+                        WorkClass.BACKGROUND,
+                        List.of(rowset),
+                        () -> rewriteSegments(schema, rowset, scope, writer, checkActive))
                 .thenApply(rewritten -> {
                     boolean isReplaced = !rewritten.equals(rowset.getSegments());
                     if (isReplaced) {
@@ -75,7 +86,7 @@ public record ReplicaEraser(
                 })
                 .whenComplete((_, failure) -> {
                     writer.close();
-                    if (failure != null) {
+                    if (failure != null && CinderException.from(failure).getCode() != ErrorCode.TIMEOUT) {
                         verifier.handleReadFailure("purge", replica, List.of(rowset), CinderException.from(failure));
                     }
                 });
@@ -83,14 +94,18 @@ public record ReplicaEraser(
 
     /// Runs in a worker.
     private List<StoredSegment> rewriteSegments(
-            TableSchema schema, Rowset rowset, ReadPurgeScope.Scope scope, SegmentFileWriter writer)
+            TableSchema schema,
+            Rowset rowset,
+            ReadPurgeScope.Scope scope,
+            SegmentFileWriter writer,
+            Runnable checkActive)
             throws IOException {
         List<Segment> inputs = Lists.transform(rowset.openSegments(), SegmentSelection::segment);
         // The segments of a rowset either all have a version table, or none has.
         boolean rewritesAll = rowset.getLoadTransactionId() != null
                 && inputs.stream()
                         .anyMatch(input -> input.hasDroppedColumn(schema)
-                                || !finder.findRemovedRows(input, scope.removals())
+                                || !finder.findRemovedRows(input, scope.removals(), checkActive)
                                         .isEmpty());
         if (rowset.getLoadTransactionId() != null && !rewritesAll) {
             return rowset.getSegments();
@@ -99,7 +114,7 @@ public record ReplicaEraser(
         var outputs = new ArrayList<>(rowset.getSegments());
         for (int index = 0; index < inputs.size(); index++) {
             Segment input = inputs.get(index);
-            Map<Integer, BitSet> removedRows = finder.findRemovedRows(input, scope.removals());
+            Map<Integer, BitSet> removedRows = finder.findRemovedRows(input, scope.removals(), checkActive);
             if (rewritesAll || !removedRows.isEmpty() || input.hasDroppedColumn(schema)) {
                 try (MemoryReservation memory = memoryPool.openReservation("a purge")) {
                     memory.forceAddBytes(MergePlanner.INPUT_COPY_COUNT * MergePlanner.sumRowGroupBytes(List.of(input)));
