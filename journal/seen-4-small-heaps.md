@@ -10,6 +10,7 @@ All runs had `--small-footprint` and at most 8 cores, which other work shared.
 | The same with heap dumps enabled, on tmpfs, and with less other work | 112, 128 | No exit |
 | On a disk, with 3 cores for the cluster, stopped after 75 s | 96, 112, 128 | No exit |
 | On a disk, with 8 cores, stopped after 80 s | 128, three times | No exit |
+| The same with `--query-rate 150 --warmup 25` | 96, 128 | No exit |
 | `day` on 20 nodes with 5,000 replicas, for 100 s with 5 faults | 96 | No exit. The final check failed, because its largest query exceeded the limit of a small node |
 
 `stress` with its four kinds of stalled connections and unread responses, on one node of 512 MiB with default flags, answered all
