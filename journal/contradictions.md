@@ -5,7 +5,7 @@
 | | Stronger promise | What contradicted it | Outcome |
 |---|---|---|---|
 | 1 | A dead replica blocks no query | A node that died while streaming failed it | See PROMISE-13 and SEEN-1 |
-| 2 | All work shares one memory budget | Listings and computed strings did not | See `contradiction-2` |
+| 2 | All work shares one memory budget | Listings and computed strings did not | Fixed as CRASH-30 |
 | 3 | A coordinator without its disk creates no second cluster | A group of 1 does | Open as LIMIT-1: its first start is the same. Nodes refuse that cluster |
 | 4 | Rollback works until the upgrade is finalized | Not once finalizing was attempted | A refusal logs nothing, and `RollingUpgradeTest` rolls back after two. An attempt without an answer may have finalized; the manual says that |
 | 5 | `cinder load` refuses renamed or edited files | Not if they were both | Fixed as WRONG-12 |

@@ -17,4 +17,4 @@ a listing reserves an estimate of its size in the pool of large statements, and 
 
 **Cost.** A node hashes all definitions when the catalog changes. Large statements wait while cursors fill their pool.
 
-**Later.** [Every listing is charged](stress-listings-and-computed-strings.md), and the test of `TokenBudget` has another name.
+**Later.** [Every listing is charged](crash-30-listings-and-computed-strings.md), and the test of `TokenBudget` has another name.

@@ -7,14 +7,14 @@ reproduced in simulations, except the last.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| A file load counted a replica that had lost its merged parts, and so could commit with less than a majority | `MergePhase` trusted a result for the whole incarnation | A change of the node's `pendingLossCount` voids its results | `FileLoadFaultTest.doesNotCountReplicaThatHasLostItsMergedParts` |
-| A late copy of a pending part reached a disk after a purge had checked it | Only the segments in a prepare for an assigned tablet were checked | Fetches, file loads and unassigned tablets use the same check | `PurgeInTransitTest.discardsLateCopyOfAbortedPart` |
-| A data file that was missing at a start was deleted when it was put back | Recovery forgot its rowsets | They stay masked, as after a deletion under a running node | `DeletedFilesTest.servesLastCopyAgainWhenItsMissingFileIsPutBack` |
-| A node that restarted within each hour never scrubbed | Each start waited an hour | The file `scrub-due` stores the time of the next pass | `ScrubTest.startsScrubOnNodeThatRestartsWithinEachInterval` |
-| `SAFE TO STOP` was true although the stop left only one replica with space for loads | The check ignored full nodes | They do not count, unless loads are blocked already | `ClusterStatusTest.stopIsUnsafeIfItLeavesNoMajorityWithSpaceForLoads` |
-| The tablets on a disk without free inodes refused loads, beside a healthy disk | Probes and checkpoints create no file | After a failed creation, new segments go to other disks until one succeeds | `SeveralDisksTest.avoidsDiskWhileItHasNoFreeInodes` |
-| A filling disk rewrote 32 MB for one unused byte | The second fix of LOSS-11 | It takes a sixteenth, until the disk refuses file loads | `FullDiskTest.rewritesFileForFewUnusedBytesOnlyWhenLoadsNeedThem` |
-| An exit for `IDENTITY_MISMATCH` did not name that code | Only the message was printed | Failed starts and halts print the code | `CoordinatorGroupTest.nodeExitsWhenCoordinatorRestartsOnOldDisk` |
+| LOSS-45. A file load counted a replica that had lost its merged parts, and so could commit with less than a majority | `MergePhase` trusted a result for the whole incarnation | A change of the node's `pendingLossCount` voids its results | `FileLoadFaultTest.doesNotCountReplicaThatHasLostItsMergedParts` |
+| ACCESS-12. A late copy of a pending part reached a disk after a purge had checked it | Only the segments in a prepare for an assigned tablet were checked | Fetches, file loads and unassigned tablets use the same check | `PurgeInTransitTest.discardsLateCopyOfAbortedPart` |
+| LOSS-46. A data file that was missing at a start was deleted when it was put back | Recovery forgot its rowsets | They stay masked, as after a deletion under a running node | `DeletedFilesTest.servesLastCopyAgainWhenItsMissingFileIsPutBack` |
+| PROMISE-35. A node that restarted within each hour never scrubbed | Each start waited an hour | The file `scrub-due` stores the time of the next pass | `ScrubTest.startsScrubOnNodeThatRestartsWithinEachInterval` |
+| PROMISE-36. `SAFE TO STOP` was true although the stop left only one replica with space for loads | The check ignored full nodes | They do not count, unless loads are blocked already | `ClusterStatusTest.stopIsUnsafeIfItLeavesNoMajorityWithSpaceForLoads` |
+| PROMISE-37. The tablets on a disk without free inodes refused loads, beside a healthy disk | Probes and checkpoints create no file | After a failed creation, new segments go to other disks until one succeeds | `SeveralDisksTest.avoidsDiskWhileItHasNoFreeInodes` |
+| LOSS-11. A filling disk rewrote 32 MB for one unused byte | The second fix of LOSS-11 | It takes a sixteenth, until the disk refuses file loads | `FullDiskTest.rewritesFileForFewUnusedBytesOnlyWhenLoadsNeedThem` |
+| PROMISE-25. An exit for `IDENTITY_MISMATCH` did not name that code | Only the message was printed | Failed starts and halts print the code | `CoordinatorGroupTest.nodeExitsWhenCoordinatorRestartsOnOldDisk` |
 
 **Cost.** The other files of a rowset with a missing file stay until repair replaces it or its partition is dropped, and a purge
 can wait for them.

@@ -4,8 +4,8 @@
 
 | Lead | Method | Result |
 |---|---|---|
-| Concurrent `SHOW TABLETS` of 640,000 tablets ended a node | Read | [Fixed](stress-listings-and-computed-strings.md), and not repeated at that size |
-| An idle small node answered `OVERLOADED` to a long record | Run | [Fixed](stress-record-refused-by-its-own-input.md) |
+| Concurrent `SHOW TABLETS` of 640,000 tablets ended a node | Read | [Fixed](crash-30-listings-and-computed-strings.md), and not repeated at that size |
+| An idle small node answered `OVERLOADED` to a long record | Run | [Fixed](promise-34-record-refused-by-its-own-input.md) |
 | Raising `replication_num` may ignore the limit of replicas | Read | `SchemaChanges` checks it against the existing replicas. It does not count those that earlier statements have yet to add, so several can exceed the limit together. Unchanged |
 | `BindingReleaser` decodes 4,000 records of any width at once | Read | True. It needs thousands of wide commits that no majority has bound durably, and was not reproduced. Unchanged |
 | `RowGroupQueue.DiskQueue.isEmpty` is quadratic in tablets | Read | True, and only slow. Unchanged |

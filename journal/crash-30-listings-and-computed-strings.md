@@ -1,4 +1,4 @@
-# Listings and computed strings were outside the memory budget
+# CRASH-30: listings and computed strings were outside the memory budget
 
 **Found by** an independent review of the promises and an independent stress test, run by models.
 

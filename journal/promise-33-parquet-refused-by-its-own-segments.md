@@ -1,4 +1,4 @@
-# An idle node refused a Parquet push
+# PROMISE-33: an idle node refused a Parquet push
 
 **Found by** an independent test of inputs, run by a model.
 

@@ -1,4 +1,4 @@
-# The text `2` was equal to TRUE
+# WRONG-42: the text `2` was equal to TRUE
 
 **Found by** an independent test of connectors, run by a model, as a lead.
 

@@ -1,4 +1,4 @@
-# A record that could never fit got a retryable error
+# PROMISE-34: a record that could never fit got a retryable error
 
 **Found by** an independent stress test, run by a model.
 

@@ -1,4 +1,4 @@
-# A query that could never fit got a retryable error
+# PROMISE-32: a query that could never fit got a retryable error
 
 **Found by** `DataShapeStressTest`.
 
