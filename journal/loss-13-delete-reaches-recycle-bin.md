@@ -16,3 +16,8 @@ before the upgrade. Before level 3, a node refuses such a `RECOVER`. Reverts and
 **Test.** `CorrectionStatementsTest.recoversRowsThatWereInRecycleBinDuringDelete`.
 
 **Cost.** About 10 bytes per recovered partition in each such delete, until a purge. An erasure needs its purge to cover the bin.
+
+**Later find.** An independent test of upgrades, run by a model, lost a partition's 100 rows on an upgraded node whose leader ran
+0.2.0. That leader omits `isSubjectToLaterDelete`, which the node read as false. The component is now nullable. Without it, the
+node refuses the recovery if the table has any unpurged `DELETE`, also one from before the drop
+(`CorrectionTest.treatsEachDeleteAsLaterThanTheDropIfTheLeaderDoesNotStateTheOrder`).

@@ -6,6 +6,7 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.protocol.coordinator.LinearizableRead;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
+import io.cinder.protocol.metadata.RowRemoval;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ public record ListRecycleBin(long afterEntryId) implements LinearizableRead<List
     /// @param partition null for a database or a table
     /// @param lostTableCount the tables of a database that have left the recycle bin
     /// @param isSubjectToLaterDelete whether a `DELETE` since the drop would apply to the recovered partition, as
-    ///     it does before feature level 3
+    ///     it does before feature level 3; null from a leader of release 0.2.0
     public record Item(
             long entryId,
             DropCause cause,
@@ -30,7 +31,15 @@ public record ListRecycleBin(long afterEntryId) implements LinearizableRead<List
             @Nullable Partition partition,
             long rowCount,
             int lostTableCount,
-            boolean isSubjectToLaterDelete) {
+            @Nullable Boolean isSubjectToLaterDelete) {
+        /// Returns `isSubjectToLaterDelete`. If the leader does not state it, each `DELETE` in `tableRemovals` may
+        /// be later than the drop.
+        public boolean mayBeSubjectToLaterDelete(List<RowRemoval> tableRemovals) {
+            return isSubjectToLaterDelete != null
+                    ? isSubjectToLaterDelete
+                    : tableRemovals.stream().anyMatch(removal -> removal.predicate() != null);
+        }
+
         /// Returns the ID of the partition, table or database.
         public long getObjectId() {
             return partition != null

@@ -12,6 +12,7 @@ import io.cinder.protocol.ddl.ListRecycleBin.Item;
 import io.cinder.protocol.ddl.RecoverEntry;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.user.Grant;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.sql.statement.PartitionNames;
@@ -123,7 +124,9 @@ public final class RecycleBinExecutor implements StatementExecutor<RecycleBinSta
                         && found.partition().key() == key
                         && requireNonNull(found.table()).id().equals(table.id()),
                 context);
-        if (item.isSubjectToLaterDelete()) {
+        TableSnapshot snapshot =
+                context.takeSnapshot(List.of(table.id())).tables().get(table.id());
+        if (snapshot != null && item.mayBeSubjectToLaterDelete(snapshot.removals())) {
             FeatureLevel.checkEnabled(
                     context.readCatalog().featureLevel(),
                     FeatureLevel.LEVEL_3,
