@@ -16,3 +16,7 @@ be served automatically, because the purge has erased the conditions that hid th
 **Test.** `DiskBeforePurgeTest`.
 
 **Cost.** One appended component of the checkpoint, and one setting. Another purge waits while such rowsets exist.
+
+**Later find.** An independent test, run by a model, read that the fix skipped rowsets that were already masked. If such a disk
+failed while its starting node waited for the coordinators, its purged rows were served once it returned. Masked rowsets are now
+marked too (`SeveralDisksTest.keepsPurgedRowsUnservedIfTheirDiskHasFailedBeforeTheAssignmentsArrive`).

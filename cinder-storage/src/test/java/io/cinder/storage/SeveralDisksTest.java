@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,6 +182,34 @@ class SeveralDisksTest {
         cluster.waitUntilSettled();
         node.getExtraDisks().get(diskIndex).setErrorProbability(0);
         assertServesAloneAfterPowerLoss();
+    }
+
+    @Test
+    void keepsPurgedRowsUnservedIfTheirDiskHasFailedBeforeTheAssignmentsArrive() {
+        killPeers();
+        node.kill();
+        cluster.coordinator.releaseRemovals();
+        // The stalled disk delays the request for the assignments until the coordinator is paused.
+        SimulatedDisk lastDisk = node.getExtraDisks().getLast();
+        CompletableFuture<StorageService> starting = cluster.startService(node, node.getName());
+        node.setDiskStalled(lastDisk, true);
+        simulation.runFor(Duration.ofSeconds(1));
+        cluster.coordinatorProcess.pause();
+        node.setDiskStalled(lastDisk, false);
+        simulation.runFor(Duration.ofSeconds(1));
+        firstDisk.setErrorProbability(1);
+        simulation.runFor(DETECTION_TIMEOUT);
+        assertThat(starting).isNotDone();
+        cluster.coordinatorProcess.resume();
+        StorageService service = simulation.await(starting);
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(service.getStatistics().disks().getFirst().isOnline()).isFalse();
+
+        firstDisk.setErrorProbability(0);
+        simulation.runUntil(() -> service.getStatistics().disks().getFirst().isOnline(), DETECTION_TIMEOUT);
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.coordinator.getReportedGaps(0)).hasSize(TABLET_COUNT);
     }
 
     @Test

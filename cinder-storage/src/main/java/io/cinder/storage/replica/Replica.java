@@ -218,8 +218,12 @@ public final class Replica {
         removeRowsets(filter).forEach(maskedRowsets::addEntry);
     }
 
+    /// Includes the rowsets that are already masked, because their disk may return. Replaced ones have a durable copy
+    /// at this point of the start.
     void maskRowsetsBeforePurge(Predicate<Rowset> filter) {
-        removeRowsets(filter).forEach(rowset -> maskedRowsets.addEntry(rowset.markPredatingPurge()));
+        replacedRowsets.removeEntries(filter);
+        maskRowsets(filter);
+        maskedRowsets.removeEntries(filter).forEach(rowset -> maskedRowsets.addEntry(rowset.markPredatingPurge()));
     }
 
     void addMaskedRowset(Rowset rowset) {

@@ -228,7 +228,7 @@ public final class ReplicaStore {
             long minPosition = minCheckpointPositions.getOrDefault(replica.getTableId(), 0L);
             Predicate<Rowset> isOutdated = rowset -> segments.getDisk(rowset).getRecoveredPosition() < minPosition
                     && !segments.getDisk(rowset).servesPurgedRows();
-            if (replica.getRowsets().stream().anyMatch(isOutdated)) {
+            if (replica.getRetainedRowsets().stream().anyMatch(isOutdated)) {
                 LOG.warn(
                         "tabletId={} has rows on a disk from before a purge; they are kept, but not served",
                         replica.getTabletId());
