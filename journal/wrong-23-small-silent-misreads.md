@@ -29,3 +29,11 @@ expressions now share `FieldMapping.isKeptFlag`, so `c`, `r` and `u` load in bot
 
 **Fourth find.** The added path also filled a table column named `__op` that `columns` omits. Such a table gets no added path
 (`ChunkEncodingTest.doesNotFillAnOmittedColumnWithTheNameOfADeleteFlag`).
+
+**Later finds with delete flags.** An independent test of connectors, run by a model, found these. `ChunkEncodingTest` has each.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A deletion was loaded if a later field had the flag's path or name | Only the last of equal paths gets the value, and a repeated name was no flag | Flags are remapped as columns are, and each field with the name is a flag |
+| With `jsonpaths`, a deletion with `__doris_delete_sign__` was loaded | Paths match exactly | The key of a flag ignores letter case, as it does without paths |
+| `where` on another field did not exclude a deletion, so the load failed | The parser rejected the row first | A deletion with valid values passes through both filters, one row at a time |

@@ -13,7 +13,6 @@ import io.cinder.format.json.PathTree;
 import io.cinder.format.json.UnknownKeyCheck;
 import io.cinder.format.scan.BoundaryScanner;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,19 +44,16 @@ final class JsonFormat implements TextFormat {
         }
         FieldMapping mapping = InputPlan.mapFields(names, columns);
         if (!paths.isEmpty()) {
-            int[] fields = mapping.fieldByColumn();
-            Arrays.setAll(
-                    fields,
-                    index -> fields[index] == FieldMapping.ABSENT
-                            ? FieldMapping.ABSENT
-                            : paths.lastIndexOf(paths.get(fields[index])));
+            mapping = mapping.replaceFields(field -> paths.lastIndexOf(paths.get(field)));
         }
         Map<Integer, String> columnNames = indexColumnNames(mapping, columns);
         Map<Integer, String> checkedFields = options.skipSimilarKeys() ? Map.of() : columnNames;
         // Paths exist to select some of the keys, so other keys are no sign of a wrong name.
         boolean checksUnknownKeys = paths.isEmpty() && !options.skipUnknownKeys();
         layout = new JsonLayout(
-                paths.isEmpty() ? PathTree.ofNames(names, checkedFields) : PathTree.ofPaths(paths, checkedFields),
+                paths.isEmpty()
+                        ? PathTree.ofNames(names, checkedFields)
+                        : PathTree.ofPaths(paths, checkedFields).addDeleteFlagAliases(mapping),
                 mapping,
                 options.jsonRoot().steps().isEmpty() ? null : PathTree.ofPaths(List.of(options.jsonRoot()), Map.of()),
                 checksUnknownKeys ? new UnknownKeyCheck(mapping.fieldCount(), columnNames) : null,

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +47,28 @@ public record FieldMapping(int fieldCount, int[] fieldByColumn, List<Integer> de
             }
             fieldByColumn[index] = field == null ? ABSENT : field;
         }
-        List<Integer> deleteFlagFields = DELETE_FLAG_NAMES.stream()
-                .map(name -> fieldByName.getOrDefault(normalizeName(name), ABSENT))
-                .filter(field -> field != ABSENT)
+        List<String> flagNames = DELETE_FLAG_NAMES.stream()
+                .map(FieldMapping::normalizeName)
+                .filter(fieldByName::containsKey)
+                .toList();
+        List<Integer> deleteFlagFields = IntStream.range(0, fieldNames.size())
+                .filter(field -> flagNames.contains(normalizeName(fieldNames.get(field))))
+                .boxed()
                 .toList();
         return new FieldMapping(fieldNames.size(), fieldByColumn, deleteFlagFields);
+    }
+
+    /// Returns a mapping whose columns and delete flags read the field that `replacement` returns for their own.
+    public FieldMapping replaceFields(IntUnaryOperator replacement) {
+        return new FieldMapping(
+                fieldCount,
+                Arrays.stream(fieldByColumn)
+                        .map(field -> field == ABSENT ? ABSENT : replacement.applyAsInt(field))
+                        .toArray(),
+                deleteFlagFields.stream()
+                        .map(replacement::applyAsInt)
+                        .distinct()
+                        .toList());
     }
 
     /// Returns whether a delete flag that consists of `character` marks a row that is no deletion.

@@ -1,5 +1,6 @@
 package io.cinder.format.json;
 
+import com.google.common.primitives.Ints;
 import io.cinder.format.convert.FieldMapping;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ public final class PathTree {
     private final boolean normalizesKeys;
     private final List<SimilarKey> similarKeys;
     private final Map<JsonPath.Step, PathTree> children = new HashMap<>();
+    private final Map<String, PathTree> deleteFlagsByNormalizedKey = new HashMap<>();
     private final List<ExpectedKey> expectedKeys = new ArrayList<>();
     private int field = FieldMapping.ABSENT;
 
@@ -46,6 +48,20 @@ public final class PathTree {
         return root;
     }
 
+    /// Makes the top-level keys of the delete flags match as in [#ofNames], unless a column reads them, and returns
+    /// this tree. Call it before the first lookup.
+    public PathTree addDeleteFlagAliases(FieldMapping mapping) {
+        children.forEach((step, child) -> {
+            if (step instanceof JsonPath.Key(String key)
+                    && FieldMapping.DELETE_FLAG_NAMES.stream().anyMatch(key::equalsIgnoreCase)
+                    && mapping.deleteFlagFields().contains(child.field)
+                    && !Ints.contains(mapping.fieldByColumn(), child.field)) {
+                deleteFlagsByNormalizedKey.put(FieldMapping.normalizeName(key), child);
+            }
+        });
+        return this;
+    }
+
     /// Returns the field that receives this value, or [FieldMapping#ABSENT].
     int getField() {
         return field;
@@ -59,6 +75,9 @@ public final class PathTree {
     PathTree findChild(String key) {
         PathTree child =
                 children.getOrDefault(new JsonPath.Key(normalizesKeys ? FieldMapping.normalizeName(key) : key), UNUSED);
+        if (child == UNUSED && !deleteFlagsByNormalizedKey.isEmpty()) {
+            child = deleteFlagsByNormalizedKey.getOrDefault(FieldMapping.normalizeName(key), UNUSED);
+        }
         if (child != UNUSED || expectedKeys.isEmpty()) {
             return child;
         }

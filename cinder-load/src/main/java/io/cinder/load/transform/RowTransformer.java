@@ -104,15 +104,21 @@ public final class RowTransformer {
         }
     }
 
-    /// Applies the preceding filter as a [RowExclusion].
+    /// Applies the preceding filter as a [RowExclusion]. A row without `invalidColumns` is a deletion whose values
+    /// are all defined, so the filter after the assignments may exclude it too.
     public boolean excludeRow(ColumnBatch parsedRows, int row, BitSet invalidColumns) {
         Expression filter = plan.precedingFilter();
-        if (filter == null || filter.streamColumnIndexes().anyMatch(invalidColumns::get)) {
+        boolean appliesBothFilters = invalidColumns.isEmpty() && plan.filter() != null;
+        if (!appliesBothFilters
+                && (filter == null || filter.streamColumnIndexes().anyMatch(invalidColumns::get))) {
             return false;
         }
         ColumnBatch rows = appendExtraColumns(Vectors.gatherRows(parsedRows, new int[] {row}), row);
         SliceTransformer slice = createSlice(rows, _ -> 0, 0, 1, createStringLimit(1));
         slice.applyPrecedingFilter();
+        if (appliesBothFilters) {
+            slice.applyAssignmentsAndFilter();
+        }
         unselectedRowCount += slice.getUnselectedRowCount();
         return slice.getUnselectedRowCount() > 0;
     }

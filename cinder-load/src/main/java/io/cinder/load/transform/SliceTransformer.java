@@ -55,10 +55,7 @@ final class SliceTransformer {
     /// Returns the table rows, which may share memory with the input. Throws if they exceed the string limit.
     ColumnBatch transformRows(@Nullable PartitionFilter partitionFilter) {
         applyPrecedingFilter();
-        plan.assignments()
-                .subList(plan.conversionCount(), plan.assignments().size())
-                .forEach(this::applyAssignment);
-        applyFilter(plan.filter());
+        applyAssignmentsAndFilter();
         // After the filters, which may exclude deletions on purpose.
         plan.streamDeleteFlagIndexes().forEach(this::rejectDeletions);
         if (partitionFilter != null) {
@@ -71,6 +68,13 @@ final class SliceTransformer {
     void applyPrecedingFilter() {
         plan.assignments().subList(0, plan.conversionCount()).forEach(this::applyAssignment);
         applyFilter(plan.precedingFilter());
+    }
+
+    void applyAssignmentsAndFilter() {
+        plan.assignments()
+                .subList(plan.conversionCount(), plan.assignments().size())
+                .forEach(this::applyAssignment);
+        applyFilter(plan.filter());
     }
 
     RejectionLog getRejections() {

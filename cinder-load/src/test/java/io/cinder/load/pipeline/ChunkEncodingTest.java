@@ -83,6 +83,59 @@ class ChunkEncodingTest {
     }
 
     @Test
+    void excludesADeletionByAFilterOnAnotherField() {
+        String events = """
+                {"a":1,"__op":"d","__deleted":"true"}
+                {"a":2,"__op":"c","__deleted":"false"}
+                {"a":3,"__op":"d","__deleted":"false"}
+                {"a":"x","__op":"c","__deleted":"true"}
+                """;
+        var options = Map.of(
+                "format",
+                "json",
+                "jsonpaths",
+                "[\"$.a\",\"$.__deleted\"]",
+                "columns",
+                "id, del",
+                "where",
+                "del = 'false'");
+        assertThat(load(COLUMNS.subList(0, 1), options, events)).isEqualTo(new LoadCounters(1, 2, 1, 0));
+        assertThat(load(
+                        COLUMNS.subList(0, 1),
+                        Map.of("columns", "x, __op, id = x + 1", "where", "id > 2"),
+                        "1,1\n2,1\n3,0\n"))
+                .isEqualTo(new LoadCounters(1, 1, 1, 0));
+    }
+
+    @Test
+    void rejectsADeletionWhoseFlagHasARepeatedPathOrName() {
+        for (String names : List.of("id, __op, _", "id, _, __op", "id, __op, __op")) {
+            var options = Map.of("format", "json", "jsonpaths", "[\"$.a\",\"$.op\",\"$.op\"]", "columns", names);
+            assertThat(load(COLUMNS.subList(0, 1), options, "{\"a\":1,\"op\":0}{\"a\":1,\"op\":1}"))
+                    .as(names)
+                    .isEqualTo(new LoadCounters(1, 1, 0, 0));
+        }
+    }
+
+    @Test
+    void rejectsADeletionWhoseKeyHasAnotherLetterCase() {
+        String events = """
+                {"a":1,"__doris_delete_sign__":0}
+                {"a":2,"__doris_delete_sign__":1}
+                {"a":3,"__OP":1}
+                """;
+        Map.of("id", "[\"$.a\"]", "id, __op", "[\"$.a\",\"$.__op\"]")
+                .forEach((names, paths) -> assertThat(load(
+                                COLUMNS.subList(0, 1),
+                                Map.of("format", "json", "jsonpaths", paths, "columns", names),
+                                events))
+                        .as(names)
+                        .isEqualTo(new LoadCounters(1, 2, 0, 0)));
+        var renaming = Map.of("format", "json", "jsonpaths", "[\"$.a\",\"$.__OP\"]", "columns", "id, _");
+        assertThat(load(COLUMNS.subList(0, 1), renaming, events)).isEqualTo(new LoadCounters(2, 1, 0, 0));
+    }
+
+    @Test
     void doesNotFillAnOmittedColumnWithTheNameOfADeleteFlag() {
         List<Column> columns = List.of(COLUMNS.getFirst(), new Column(1, "__op", DataType.STRING, true));
         var options = Map.of("format", "json", "jsonpaths", "[\"$.a\"]", "columns", "id", "where", "__op IS NULL");
