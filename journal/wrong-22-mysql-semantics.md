@@ -41,3 +41,7 @@ MySQL's parsing from left to right: it would have changed `930` for `%H%i`, whic
 
 **Later find.** This fix activated the executable comments in the expressions of a Kafka job of 0.2.0. Statements now store them
 expanded, and `JobExpressions` disables those of a stored job (`EventEncoderTest.ignoresExecutableCommentUnlessItsStatementExpandedIt`).
+
+**Later find.** An independent test of connectors, run by a model, got 2020-10-05 from `STR_TO_DATE('20279', '%Y%j')`, because the
+year had only the digits that `%j` left. As in MySQL, this year now takes four digits, so `27009` needs `%y%j`
+(`MysqlSemanticsTest`).

@@ -55,6 +55,14 @@ class MysqlSemanticsTest {
             STR_TO_DATE('1122027', '%d%m%Y'); NULL
             STR_TO_DATE('1012027', '%d%m%Y'); NULL
             STR_TO_DATE('10127', '%d%m%Y'); NULL
+            STR_TO_DATE('20279', '%Y%j'); 2027-01-09
+            STR_TO_DATE('202740', '%Y%j'); 2027-02-09
+            STR_TO_DATE('2027009', '%Y%j'); 2027-01-09
+            STR_TO_DATE('20270091230', '%Y%j%H%i'); 2027-01-09 12:30:00
+            STR_TO_DATE('20279 12', '%Y%j %H'); 2027-01-09 12:00:00
+            STR_TO_DATE('2027', '%Y%j'); NULL
+            STR_TO_DATE('279', '%Y%j'); NULL
+            STR_TO_DATE('27009', '%y%j'); 2027-01-09
             CAST('9999-12-31 23:59:59.999999' AS DATETIME(0)); 9999-12-31 23:59:59
             CAST(IF(id = 1, '9999-12-31 23:59:59.9995', NULL) AS DATETIME(3)); 9999-12-31 23:59:59.999
             time + INTERVAL 1.5 SECOND; 2027-03-31 10:00:02

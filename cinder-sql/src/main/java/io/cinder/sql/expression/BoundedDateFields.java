@@ -39,6 +39,10 @@ final class BoundedDateFields {
             // A year by itself may also have four digits.
             if (number == null || (element.equals("%y") && !followsNumber && !precedesNumber)) {
                 appendLenientElement(builder.parseLenient(), element);
+            } else if (startsOrdinalDate(elements, index)) {
+                appendNumber(followsNumber ? builder : builder.parseStrict(), element, number, number.digitCount());
+            } else if (startsOrdinalDate(elements, index - 1)) {
+                appendNumber(builder, element, number, 1);
             } else if (followsNumber) {
                 appendNumber(builder, element, number, getMinDigitCountAfterNumber(element, number));
             } else {
@@ -46,6 +50,14 @@ final class BoundedDateFields {
             }
         }
         return builder.toFormatter(Locale.US);
+    }
+
+    /// In `%Y%j`, the year takes four digits and the day the rest. Another split would often give a valid date too.
+    private static boolean startsOrdinalDate(List<String> elements, int index) {
+        return index >= 0
+                && index + 1 < elements.size()
+                && elements.get(index).equals("%Y")
+                && elements.get(index + 1).equals("%j");
     }
 
     /// Only the first of adjacent numbers may omit its leading zeros, unless the specifier has none. A later year may
