@@ -12,4 +12,9 @@
 
 **Cost.** A job that is restored under another user needs `ADMIN` for the transactions of the earlier one.
 
-**Remains.** The check starts once the node and the leader run this release.
+**Later finds.** An independent test, run by a model, read two gaps.
+
+- A new user with the name of a dropped one owned that user's prepared transactions. The check now also compares `creationIndex`,
+  which users have from feature level 3 (`TwoPhaseCommitTest.refusesStepsOfNewUserWithTheNameOfTheDroppedOwner`).
+- The status from a leader of an earlier release names no user, which turned the check off. The node now reads the user from the
+  transaction's record, at the cost of one more request per step under such a leader (`TransactionOriginTest`).

@@ -10,6 +10,7 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.load.pipeline.FingerprintHasher;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.GetTransaction;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.protocol.twophase.Addressing;
@@ -87,7 +88,20 @@ public final class TwoPhaseTransactions {
 
     public CompletableFuture<TransactionStatus> readStatus(String databaseName, TransactionSelector selector) {
         return factory.resolveDatabase(databaseName)
-                .thenCompose(databaseId -> context.callCoordinator(new GetTransactionStatus(databaseId, selector)));
+                .thenCompose(databaseId -> context.callCoordinator(new GetTransactionStatus(databaseId, selector)))
+                .thenCompose(this::addMissingOrigin);
+    }
+
+    /// A leader of an earlier release states the user only in the transaction's record.
+    private CompletableFuture<TransactionStatus> addMissingOrigin(TransactionStatus status) {
+        if (status.origin() != null) {
+            return CompletableFuture.completedFuture(status);
+        }
+        return context.callCoordinator(new GetTransaction(status.id()))
+                .thenApply(response -> response.transaction() == null
+                        ? status
+                        : status.withOrigin(new TransactionStatus.Origin(
+                                response.transaction().userName(), null, /* tableRenamed= */ false, 0)));
     }
 
     /// Starts the next write of an idle transaction.

@@ -60,6 +60,10 @@ public record TransactionStatus(
         return new TransactionStatus(id, databaseId, tableId, state, reason, progress, label, onePhase, origin);
     }
 
+    public TransactionStatus withOrigin(Origin newOrigin) {
+        return new TransactionStatus(id, databaseId, tableId, state, abortReason, progress, label, onePhase, newOrigin);
+    }
+
     public boolean holdsReusedLabel() {
         return progress != null && progress.labelReused();
     }

@@ -223,7 +223,8 @@ public final class TransactionGateway {
     }
 
     private static boolean isOwner(UserAccount account, TransactionStatus status) {
-        return status.origin() != null && status.origin().userName().equals(account.name());
+        TransactionStatus.Origin origin = status.origin();
+        return origin != null && account.isSameUser(origin.userName(), origin.beginIndex());
     }
 
     private void checkOwner(UserAccount account, String databaseName, TransactionStatus status) {
@@ -235,9 +236,8 @@ public final class TransactionGateway {
     }
 
     private TransactionStatus redactAbortReason(UserAccount account, String databaseName, TransactionStatus status) {
-        TransactionStatus.Origin origin = status.origin();
         boolean showsReason = status.abortReason() == null
-                || (origin != null && account.isSameUser(origin.userName(), origin.beginIndex()))
+                || isOwner(account, status)
                 || account.hasPrivilege(Privilege.SELECT, databaseName, getTableName(status));
         return showsReason ? status : status.withAbortReason("reading the reason needs the SELECT privilege");
     }

@@ -394,6 +394,23 @@ class TwoPhaseCommitTest {
     }
 
     @Test
+    void refusesStepsOfNewUserWithTheNameOfTheDroppedOwner() {
+        try (RawHttpClient owner = createLoader("owner")) {
+            sendAs(owner, client.createStep("begin", "a", ""));
+            sendAs(owner, client.createStep("load", "a", Batches.formatRows(1, Batches.ROW_COUNT)));
+            assertThat(sendAs(owner, client.createStep("prepare", "a", ""))).contains(STATUS_OK);
+        }
+        cluster.getClient().executeStatement(client.database(), "DROP USER owner_" + client.database());
+        try (RawHttpClient successor = createLoader("owner")) {
+            assertThat(sendAs(successor, client.createStep("commit", "a", ""))).contains("another user began");
+            assertThat(sendAs(successor, client.createSecondPhase("abort", "a")))
+                    .contains("another user began");
+        }
+        assertThat(client.sendStep(0, "commit", "a")).isEqualTo("OK");
+        assertThat(client.readBatchIds()).containsExactly(1);
+    }
+
+    @Test
     void refusesStepsOfAnotherUserUnlessItAdministersTheTable() {
         try (RawHttpClient owner = createLoader("owner");
                 RawHttpClient stranger = createLoader("stranger")) {
