@@ -28,6 +28,9 @@ final class PrepareDestination {
     boolean wasCalled;
     long lastCallNanos;
 
+    /// Whether the last completed call failed with `DISK_FULL`.
+    boolean isDiskFull;
+
     private List<Prepare.PendingSegment> segments = new ArrayList<>();
     private List<Prepare.Confirmation> confirmations = new ArrayList<>();
     private long sizeBytes = ITEM_OVERHEAD_BYTES;

@@ -113,7 +113,7 @@ final class PrepareRound {
         if (scheduler.getNanoTime() - startNanos >= timeout.toNanos()) {
             TabletDescriptor tablet = tablets.get(indexesWithoutMajority.nextSetBit(0));
             cancel(new CinderException(
-                    ErrorCode.NO_QUORUM,
+                    isBlockedByFullDisks(tablet) ? ErrorCode.DISK_FULL : ErrorCode.NO_QUORUM,
                     "No majority of nodeIds=%s stored tabletId=%s of transactionId=%s within timeoutMs=%d; last error: %s"
                             .formatted(
                                     tablet.replicaNodeIds(),
@@ -133,6 +133,13 @@ final class PrepareRound {
                 sendRequest(destination);
             }
         }
+    }
+
+    private boolean isBlockedByFullDisks(TabletDescriptor tablet) {
+        long remainingCount = tablet.replicaNodeIds().stream()
+                .filter(nodeId -> !requireNonNull(destinations.get(nodeId)).isDiskFull)
+                .count();
+        return remainingCount < tablet.getMajorityCount();
     }
 
     /// Sends a request if a tablet of `destination` would lack a majority even if all running calls succeeded.
@@ -158,9 +165,13 @@ final class PrepareRound {
                 response -> {
                     getWriteQueue(destination).recordResponse(callNanos);
                     context.node().peerHealth().recordResponse(destination.nodeId, callNanos);
+                    destination.isDiskFull = false;
                     handleResponse(destination, response);
                 },
-                failure -> handleFailure(destination, failure.getMessage()));
+                failure -> {
+                    destination.isDiskFull = failure.getCode() == ErrorCode.DISK_FULL;
+                    handleFailure(destination, failure.getMessage());
+                });
     }
 
     private CompletableFuture<Prepare.Response> callNode(NodeId nodeId, Prepare request) {

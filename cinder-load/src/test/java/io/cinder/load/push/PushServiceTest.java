@@ -3,6 +3,8 @@ package io.cinder.load.push;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.load.SimulatedUpload;
 import io.cinder.load.TestRows;
 import io.cinder.protocol.replica.Prepare;
@@ -92,6 +94,20 @@ class PushServiceTest extends PushTestBase {
                 .toList();
         assertThat(pushes).map(this::awaitOutcome).containsOnly("LOADED");
         assertThat(replicas).map(replica -> replica.requests.size()).containsExactly(50, 50, 50, 0);
+    }
+
+    @Test
+    void failsWithDiskFullOnlyWhenFullDisksPreventAMajority() {
+        var diskFull = new CinderException(ErrorCode.DISK_FULL, "The disk is full");
+        replicas.get(1).sync = CompletableFuture.failedFuture(diskFull);
+        replicas.get(2).sync = CompletableFuture.failedFuture(diskFull);
+        assertThat(awaitOutcome(startPush(0, "small", SMALL_BODY))).isEqualTo("DISK_FULL");
+        assertThat(awaitOutcome(startPush(0, "large", LARGE_BODY))).isEqualTo("DISK_FULL");
+
+        processes.get(2).kill();
+        assertThat(awaitOutcome(startPush(0, "small", SMALL_BODY))).isEqualTo("NO_QUORUM");
+        assertThat(coordinator.commits).isEmpty();
+        waitForUnansweredPrepares();
     }
 
     @Test
