@@ -22,3 +22,8 @@ may remain. `BatchingWriter` reports a removal from `close`, after the remaining
 **Cost.** About 3 bytes per partition in each label, and up to 100 KB per table with deletes. A `DELETE` groups its count.
 
 **Remains.** The cases without a record, which docs/loading.md lists. They are reported as unconfirmed.
+
+**Later find.** An independent test of clients' histories, run by a model, started a purge while a `DELETE` counted, and every
+earlier load then reported `DataRemoved`. `DeletedLoads` took each end of the table's history, also a `FORCE` drop or an expiry in
+the recycle bin, for a `RECOVER`. It now stores the index of the last `RECOVER`
+(`CorrectionTest.reportsIntactLoadIfHistoryEndsDuringCountOfDelete`).

@@ -23,6 +23,7 @@ import io.cinder.protocol.ddl.DropCause;
 import io.cinder.protocol.ddl.DropPartition;
 import io.cinder.protocol.ddl.DropTable;
 import io.cinder.protocol.ddl.ListRecycleBin;
+import io.cinder.protocol.ddl.RecoverEntry;
 import io.cinder.protocol.ddl.RenameTable;
 import io.cinder.protocol.ddl.TruncateTable;
 import io.cinder.protocol.membership.FeatureLevel;
@@ -46,6 +47,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CorrectionTest {
     private final CoordinatorFixture cluster = new CoordinatorFixture(3);
@@ -81,6 +84,38 @@ class CorrectionTest {
                         .map(label -> cluster.readLabel(table, label).load()))
                 .map(load -> load.dataRemoved() + "/" + load.removalConfirmed())
                 .containsExactly("false/false", "true/true", "true/false", "false/false");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsIntactLoadIfHistoryEndsDuringCountOfDelete(boolean purges) {
+        cluster.commitLoad(table, "intact", 0);
+        cluster.commitLoad(table, "other", 1);
+        var loads = DeleteRows.MatchedLoads.createEmpty(cluster.readTable(table).logIndex());
+        if (purges) {
+            cluster.call(new PurgeHistory(cluster.createRequestId(), table.id()));
+        } else {
+            cluster.call(new DropPartition(cluster.createRequestId(), "retail", "sales", 1, false, /* force= */ true));
+        }
+        cluster.call(createDelete(null, "a").withMatchedLoads(loads));
+
+        assertThat(cluster.readLabel(table, "intact").load().dataRemoved()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsUnconfirmedRemovalOnlyIfPartitionIsRecoveredDuringCountOfDelete(boolean isDuringCount) {
+        cluster.commitLoad(table, "recovered", 0);
+        cluster.call(new DropPartition(cluster.createRequestId(), "retail", "sales", 0, false, /* force= */ false));
+        long droppedIndex = cluster.readTable(table).logIndex();
+        long entryId = cluster.call(new ListRecycleBin(0)).items().getFirst().entryId();
+        cluster.call(new RecoverEntry(cluster.createRequestId(), entryId, ""));
+        cluster.group.electReloadedLeader();
+        long countedIndex =
+                isDuringCount ? droppedIndex : cluster.readTable(table).logIndex();
+        cluster.call(createDelete(null, "a").withMatchedLoads(DeleteRows.MatchedLoads.createEmpty(countedIndex)));
+
+        assertThat(cluster.readLabel(table, "recovered").load().dataRemoved()).isEqualTo(isDuringCount);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.catalog;
 
+import com.google.common.primitives.Longs;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredMap;
@@ -26,9 +27,14 @@ public final class DeletedLoads {
             long afterIndex, long lastIndex, @Nullable UUID requestId, boolean isRepeat) {}
 
     /// @param uncountedRanges the commits between the count of a `DELETE` and its own commit, oldest first
-    private record Stored(DeleteRows.MatchedLoads matched, List<CommitRange> uncountedRanges, long lastDeleteIndex) {}
+    /// @param lastRecoveryIndex the log index of the last `RECOVER` of the table or one of its partitions
+    private record Stored(
+            DeleteRows.MatchedLoads matched,
+            List<CommitRange> uncountedRanges,
+            long lastDeleteIndex,
+            long lastRecoveryIndex) {}
 
-    private static final Stored EMPTY = new Stored(DeleteRows.MatchedLoads.createEmpty(0), List.of(), 0);
+    private static final Stored EMPTY = new Stored(DeleteRows.MatchedLoads.createEmpty(0), List.of(), 0, 0);
 
     private final StateStore store;
     private final StoredMap<Stored> records;
@@ -46,11 +52,11 @@ public final class DeletedLoads {
         Stored stored = readRecord(table.getId());
         List<CommitRange> ranges = new ArrayList<>(stored.uncountedRanges());
         // A partition that was recovered since the count has older commits.
-        long countedIndex = table.getHistoryStartIndex() > matched.snapshotIndex() ? 0 : matched.snapshotIndex();
+        long countedIndex = stored.lastRecoveryIndex() > matched.snapshotIndex() ? 0 : matched.snapshotIndex();
         if (table.copyPartitions().stream().anyMatch(partition -> partition.getLastCommitIndex() > countedIndex)) {
             ranges.add(new CommitRange(countedIndex, store.getLogIndex(), command.requestId(), false));
-        } else if (Math.max(lastRemovalIndex, table.getLastDropIndex()) > countedIndex) {
-            // The count is too high, but has missed no load.
+        } else if (Longs.max(lastRemovalIndex, table.getLastDropIndex(), table.getPurgeIndex()) > countedIndex) {
+            // The count may be too high, but has missed no load. A purge may have released a newer removal.
             ranges.add(new CommitRange(store.getLogIndex(), store.getLogIndex(), command.requestId(), false));
         }
         writeRecord(table, stored.matched().addLoads(matched), ranges, store.getLogIndex());
@@ -75,7 +81,19 @@ public final class DeletedLoads {
                     second.requestId(),
                     second.isRepeat()));
         }
-        records.putValue(table.getId().value(), new Stored(matched, ranges, lastDeleteIndex));
+        long lastRecoveryIndex = readRecord(table.getId()).lastRecoveryIndex();
+        records.putValue(table.getId().value(), new Stored(matched, ranges, lastDeleteIndex, lastRecoveryIndex));
+    }
+
+    /// Records the `RECOVER` that is being applied.
+    void addRecovery(TableId tableId) {
+        if (store.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
+            Stored stored = readRecord(tableId);
+            records.putValue(
+                    tableId.value(),
+                    new Stored(
+                            stored.matched(), stored.uncountedRanges(), stored.lastDeleteIndex(), store.getLogIndex()));
+        }
     }
 
     public FindUncountedDelete.Response findUncountedDelete(FindUncountedDelete request) {

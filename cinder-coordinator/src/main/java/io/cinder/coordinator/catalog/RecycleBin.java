@@ -225,6 +225,7 @@ public final class RecycleBin {
             tablets.attachPartition(partition);
         }
         catalog.updateTable(table, table.getStored().endHistoryBefore(store.getLogIndex()));
+        catalog.getDeletedLoads().addRecovery(table.getId());
         return table;
     }
 
