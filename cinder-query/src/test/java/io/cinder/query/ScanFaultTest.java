@@ -97,6 +97,33 @@ class ScanFaultTest {
     }
 
     @Test
+    void releasesSnapshotsAndMemoryWhenSpooledResultIsClosedEarly() {
+        SimulatedQueryCluster cluster = createCluster(1, 1 << 24, STREAMING);
+        try (QueryResult result = cluster.engine.executeQuery(
+                "SELECT LPAD(id, 100, 'x') FROM t", List.of(), SimulatedQueryCluster.createSession(null))) {
+            result.readBatch();
+            assertThat(cluster.sumGauges("cinder_query_memory_bytes")).isPositive();
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.tables.getOpenSnapshotCount()).isZero();
+        assertThat(cluster.sumGauges("cinder_query_memory_bytes")).isZero();
+    }
+
+    @Test
+    void keepsNoSnapshotForSpooledResultOfDeadCaller() {
+        SimulatedQueryCluster cluster = createCluster(1, 1 << 24, STREAMING);
+        cluster.engine
+                .executeQuery("SELECT id FROM t", List.of(), SimulatedQueryCluster.createSession(null))
+                .readBatch();
+        cluster.simulation.runFor(Duration.ofMinutes(10));
+        cluster.processes.getFirst().kill();
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        assertThat(cluster.tables.getOpenSnapshotCount())
+                .as("the snapshot of the killed node itself")
+                .isLessThanOrEqualTo(1);
+    }
+
+    @Test
     void returnsEachRowOnceWhenNodeStopsAfterAnyPage() {
         for (int frameCount = 1; frameCount < 24; frameCount++) {
             for (Consumer<SimulatedProcess> fault :

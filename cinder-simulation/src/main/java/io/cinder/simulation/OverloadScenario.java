@@ -65,21 +65,24 @@ final class OverloadScenario {
     }
 
     /// Every window at whose end gateways still wait must confirm nearly as many rows as the control. The
-    /// offered load never falls below that of the control, and the extra batches must not prolong the burst.
+    /// offered load never falls below that of the control, and the extra batches must not starve the last ones of
+    /// the burst.
     private void checkProgress(double controlRowCount) {
         workload.startGateways(BURST_BATCH_COUNT, BURST_BATCH_COUNT);
         workload.setMinGatewayCount(CONTROL_GATEWAY_COUNT);
         double maxWindowCount = workload.getUnconfirmedRowCount() / (MIN_GOODPUT_RATIO * controlRowCount);
         long previousRowCount = workload.getConfirmedRowCount();
+        boolean isEndDue = false;
         for (int windowCount = 1; !simulation.tryRunUntil(this::isConfirmed, WINDOW); windowCount++) {
             double goodputRatio = (workload.getConfirmedRowCount() - previousRowCount) / controlRowCount;
             previousRowCount = workload.getConfirmedRowCount();
             String state = "goodputRatio=%.2f with unconfirmedRowCount=%d"
                     .formatted(goodputRatio, workload.getUnconfirmedRowCount());
             LOG.info("A window of the burst has {}", state);
-            if (goodputRatio < MIN_GOODPUT_RATIO || windowCount > maxWindowCount) {
+            if (goodputRatio < MIN_GOODPUT_RATIO || windowCount > maxWindowCount || isEndDue) {
                 throw new PromiseViolation(Promise.PROGRESS, "%s: %s".formatted(simulation, state));
             }
+            isEndDue = workload.getUnconfirmedRowCount() < MIN_GOODPUT_RATIO * controlRowCount;
         }
     }
 

@@ -83,7 +83,9 @@ record DayScenario(BenchContext context) {
         for (QueryAttempt attempt : attempts) {
             String nodeName = nodes.get(attempt.nodeIndex()).getName();
             RawResponse response = attempt.response();
-            boolean wasNodeDown = outages.overlapsOutage(nodeName, attempt.startNanos(), response.endNanos());
+            // A fault does not excuse a query that was late already.
+            long dueNanos = Math.min(response.endNanos(), attempt.startNanos() + SLOW_QUERY_LATENCY.toNanos());
+            boolean wasNodeDown = outages.overlapsOutage(nodeName, attempt.startNanos(), dueNanos);
             downNodeQueryCount += wasNodeDown ? 1 : 0;
             if (attempt.hasFailed(SLOW_QUERY_LATENCY, wasNodeDown) && ++failedQueryCount <= MAX_PRINTED_FAILURE_COUNT) {
                 context.progressOutput()

@@ -138,6 +138,7 @@ class KafkaEventLogTest {
         "intact,            2000, last,  86400000,",
         "expired-tombstone, 2000, other, 0,",
         "no-successor,      2000, other, 86400000, no later record has its key",
+        "newer-survivor,    3000, last,  86400000, offset 0 has a record that was not loaded",
         "older-survivor,    1000, last,  86400000, offset 0 has a record that was not loaded"
     })
     void checksCompactedTopicWithoutRecentRecords(
