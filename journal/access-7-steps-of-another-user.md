@@ -18,3 +18,6 @@
   which users have from feature level 3 (`TwoPhaseCommitTest.refusesStepsOfNewUserWithTheNameOfTheDroppedOwner`).
 - The status from a leader of an earlier release names no user, which turned the check off. The node now reads the user from the
   transaction's record, at the cost of one more request per step under such a leader (`TransactionOriginTest`).
+
+**Replaced check.** The matrix of users and requests expected that any loader may send another user's steps. Its replacement
+requires that only the owner with `LOAD`, or an administrator, can. An independent reading, by a model, found it as strict.

@@ -20,3 +20,6 @@ be served automatically, because the purge has erased the conditions that hid th
 **Later find.** An independent test, run by a model, read that the fix skipped rowsets that were already masked. If such a disk
 failed while its starting node waited for the coordinators, its purged rows were served once it returned. Masked rowsets are now
 marked too (`SeveralDisksTest.keepsPurgedRowsUnservedIfTheirDiskHasFailedBeforeTheAssignmentsArrive`).
+
+**Replaced check.** The original script expected the rows without the removed one, which no node can know after a purge. Its replacement
+requires the refusal, and then every row with `serve-purged-rows`. An independent reading, by a model, found it as strict.

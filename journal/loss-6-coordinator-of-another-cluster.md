@@ -8,3 +8,6 @@
   covers a foreign process at a member's address. A node still exits if most of its coordinators have another cluster.
 - **Test:** `ForeignCoordinatorTest` in the simulation.
 - **Cost:** 17 bytes per poll. A foreign process of release 0.2.0 ignores the ID, so only `ADD` keeps it out.
+
+**Replaced check.** The original script dropped the added coordinator, whose addition is now refused. Its replacement drops it only if it is
+a member. An independent reading, by a model, found it as strict.
