@@ -58,7 +58,8 @@ public final class InputQueue {
         return rowError;
     }
 
-    /// Identifies the load instead of the hash of this input. It must precede the start of the load.
+    /// Sets the fingerprint that releases before feature level 3 compute, which then replaces the hash of this input.
+    /// It must precede the start of the load.
     public void setFingerprint(@Nullable Fingerprint identity) {
         fingerprint = identity;
     }

@@ -176,7 +176,7 @@ final class OnePhasePush extends Push {
 
     /// The same rows have another effect in a statement that replaces other partitions, or none.
     private Fingerprint addOperation(Fingerprint payload) {
-        if (request.source() != LoadSource.INSERT) {
+        if (request.source() != LoadSource.INSERT || hasEarlierFingerprint()) {
             return payload;
         }
         Overwrite overwrite = request.overwrite();

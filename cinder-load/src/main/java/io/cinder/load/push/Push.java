@@ -97,6 +97,10 @@ abstract sealed class Push permits OnePhasePush, TwoPhasePush {
         return true;
     }
 
+    final boolean hasEarlierFingerprint() {
+        return body.findFingerprint().isPresent();
+    }
+
     final void parseInput(SegmentSink sink) {
         enterPhase(Phase.WRITE);
         CinderException rowError = body.getRowError();

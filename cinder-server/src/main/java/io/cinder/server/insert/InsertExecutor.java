@@ -36,6 +36,7 @@ import io.cinder.sql.statement.InsertStatement;
 import io.cinder.sql.statement.PartitionNames;
 import io.cinder.sql.statement.QueryStatement;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -127,8 +128,12 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
                 openEarlierBody = () -> openRoundedQuery(query, result, columns, context);
             }
             case InsertStatement.ValuesSource(var rows) -> {
-                body = openValues(evaluateValues(rows, columns, exactColumnIndexes, schema, context));
-                openEarlierBody = Optional::empty;
+                Body spelled = openValues(evaluateValues(rows, columns, exactColumnIndexes, schema, context));
+                boolean hasLevel3 = snapshot.catalog().featureLevel() >= FeatureLevel.LEVEL_3;
+                body = hasLevel3 ? new Body(spelled.options(), spelled.fragments(), spelled.rowError(), null) : spelled;
+                openEarlierBody = () -> Optional.ofNullable(spelled.fingerprint())
+                        .filter(_ -> hasLevel3)
+                        .map(fingerprint -> new Body(JSON_OPTIONS, Collections.emptyIterator(), null, fingerprint));
             }
         }
         return pushOrRecognize(
@@ -151,7 +156,7 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
             try {
                 Body earlier = openEarlierBody.get().orElseThrow(() -> conflict);
                 // With a row error, a body is only compared and never stored.
-                return push.apply(new Body(earlier.options(), earlier.fragments(), conflict, null));
+                return push.apply(new Body(earlier.options(), earlier.fragments(), conflict, earlier.fingerprint()));
             } catch (CinderException failure) {
                 throw failure.getCode().isRetryable() ? failure : conflict;
             }
@@ -259,7 +264,7 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
         return new ValueRows(rows, columns, computedValues, schema);
     }
 
-    /// In every release, the fingerprint covers a number as the statement spells it.
+    /// Before feature level 3, the fingerprint covers a number as the statement spells it.
     private static Body openValues(ValueRows rows) {
         List<List<@Nullable Object>> values = rows.listRows(/* keepsSpelling= */ false);
         List<List<@Nullable Object>> spellings = rows.listRows(/* keepsSpelling= */ true);

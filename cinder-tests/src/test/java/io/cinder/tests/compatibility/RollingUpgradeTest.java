@@ -109,6 +109,8 @@ class RollingUpgradeTest {
 
         steps.add(this::finalizeUpgrade);
         steps.add(this::assertAllBatchesKeepLabelsAndKeys);
+        steps.add(() -> assertThat(List.of(insertNote(0, 0), insertNote(0, 1)))
+                .allMatch(response -> response.contains("Label Already Exists")));
         steps.add(() -> assertPreviousReleaseIsRefused(nodes.getLast()));
         steps.add(() -> assertPreviousReleaseIsRefused(coordinators.getLast()));
 
@@ -177,14 +179,14 @@ class RollingUpgradeTest {
     private void assertEachReleaseRecognizesInsertOfOther() {
         executeStatement("CREATE TABLE notes (id INT, note STRING)");
         for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
-            String insert = "INSERT INTO notes WITH LABEL note_%d VALUES (1, 19.99e0)".formatted(nodeIndex);
-            assertThat(cluster.sendRequest(nodeIndex, RawRequest.ofSql(database, insert))
-                            .body())
-                    .contains("Success");
-            assertThat(cluster.sendRequest(1 - nodeIndex, RawRequest.ofSql(database, insert))
-                            .body())
-                    .contains("Label Already Exists");
+            assertThat(insertNote(nodeIndex, nodeIndex)).contains("Success");
+            assertThat(insertNote(1 - nodeIndex, nodeIndex)).contains("Label Already Exists");
         }
+    }
+
+    private String insertNote(int nodeIndex, int labelIndex) {
+        String sql = "INSERT INTO notes WITH LABEL note_%d VALUES (1, 19.99e0)".formatted(labelIndex);
+        return cluster.sendRequest(nodeIndex, RawRequest.ofSql(database, sql)).body();
     }
 
     private void assertFinalizeIsBlockedBy(LocalProcess process) {

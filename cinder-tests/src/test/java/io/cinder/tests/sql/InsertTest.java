@@ -195,17 +195,19 @@ class InsertTest {
     }
 
     @Test
-    void storesValueOfNumberInStringColumnAndRecognizesEarlierSpelling() {
+    void storesValueOfNumberInStringColumnAndTellsItFromItsSpelling() {
         executeSql("INSERT INTO sales (id, note) VALUES (1, 19.99e0), (2, 12345.0E0), (3, -007.50), (4, '1e0')");
         assertThat(cluster.queryRows(database, "SELECT note FROM sales ORDER BY id"))
                 .containsExactly("19.99", "12345", "-7.50", "1e0");
 
-        // Release 0.2.0 gave the number the fingerprint of this string.
-        executeSql("INSERT INTO sales WITH LABEL earlier (id, note) VALUES (5, '2.5e0')");
-        assertThat(executeSql("INSERT INTO sales WITH LABEL earlier (id, note) VALUES (5, 2.5e0)"))
-                .contains("Label Already Exists");
-        assertThat(executeSql("INSERT INTO sales WITH LABEL earlier (id, note) VALUES (5, 3.5e0)"))
+        executeSql("INSERT INTO sales WITH LABEL quoted (id, note) VALUES (5, '00501')");
+        executeSql("INSERT INTO sales WITH LABEL unquoted (id, note) VALUES (5, 00501)");
+        assertThat(executeSql("INSERT INTO sales WITH LABEL quoted (id, note) VALUES (5, 00501)"))
                 .contains("LABEL_CONFLICT");
+        assertThat(executeSql("INSERT INTO sales WITH LABEL unquoted (id, note) VALUES (5, '00501')"))
+                .contains("LABEL_CONFLICT");
+        assertThat(executeSql("INSERT INTO sales WITH LABEL unquoted (id, note) VALUES (5, 00501)"))
+                .contains("Label Already Exists");
     }
 
     @Test
