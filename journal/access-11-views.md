@@ -11,3 +11,4 @@
 
 **Cost.** After a user is dropped and created again, its views must be replaced. Users that were created before feature level 3
 have no `creationIndex`, and cannot be told apart.
+A reader without `SELECT` on its tables stores a quotient as the view shows it, rounded, as in 0.2.0.

@@ -37,4 +37,7 @@ second count of a `DELETE` is lost if its node fails.
 
 **Test.** `CorrectionStatementsTest.listingsOmitRemovedRows`.
 
-**Cost.** Each node's first listing after a removal takes as long as `COUNT(*)`. If a tablet has no replica, it takes 3 s, and the count is NULL.
+**Cost.** Each node's first listing after a removal takes as long as `COUNT(*)`. After 10 s, or without a replica, the count is NULL.
+
+**Later finds.** An independent test, run by a model, paused the only replica of one table, and listings failed at their timeout;
+hence the 10 s. The recycle bin, whose tables cannot be scanned, now shows NULL instead of a count with removed rows.

@@ -44,6 +44,21 @@ public record QuerySession(
                 statementSnapshot);
     }
 
+    public QuerySession withTimeout(Duration newTimeout) {
+        return new QuerySession(
+                database,
+                user,
+                timeZone,
+                replicaNumber,
+                newTimeout,
+                accessCheck,
+                values,
+                cancellation,
+                storesResult,
+                exactColumnIndexes,
+                statementSnapshot);
+    }
+
     /// Authorizes each table of a query. System tables filter their own rows, and are checked only within a view.
     @FunctionalInterface
     public interface AccessCheck {

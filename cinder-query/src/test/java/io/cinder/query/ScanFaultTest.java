@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.WorkClass;
+import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.query.engine.QueryConfig;
 import io.cinder.query.routing.RoutingConfig;
 import io.cinder.query.scan.ScanConfig;
@@ -68,6 +70,32 @@ class ScanFaultTest {
                 .isInstanceOfSatisfying(
                         CinderException.class,
                         failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.UNREACHABLE));
+    }
+
+    @Test
+    void omitsRowCountOfPartitionWhileItsReplicasArePaused() {
+        SimulatedQueryCluster cluster = createCluster(1);
+        TableId tableId = cluster.tables
+                .takeSnapshot(List.of(), Duration.ZERO)
+                .join()
+                .catalog()
+                .getTable("db", "t")
+                .id();
+        TableSnapshot table = cluster.tables
+                .takeSnapshot(List.of(tableId), Duration.ZERO)
+                .join()
+                .tables()
+                .get(tableId);
+        QuerySession session = SimulatedQueryCluster.createSession(null, false, Duration.ofMinutes(10));
+        List<SimulatedProcess> peers = cluster.processes.subList(1, 4);
+
+        peers.forEach(SimulatedProcess::pause);
+        assertThat(cluster.engine.countPartitionRows(table, 1, session.withTimeout(Duration.ofSeconds(10))))
+                .isEmpty();
+
+        peers.forEach(SimulatedProcess::resume);
+        assertThat(cluster.engine.countPartitionRows(table, 1, session).values())
+                .containsExactly(1000L);
     }
 
     @Test

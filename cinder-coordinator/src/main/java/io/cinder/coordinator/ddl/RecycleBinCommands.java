@@ -164,9 +164,12 @@ public final class RecycleBinCommands {
                         .mapToLong(PartitionState::getRowCount)
                         .sum(),
                 table == null ? entry.tableCount() - members.size() : 0,
-                store.getFeatureLevel() < FeatureLevel.LEVEL_3
-                        && entry.isPartition()
-                        && removals.hasDeleteAfter(entry));
+                store.getFeatureLevel() < FeatureLevel.LEVEL_3 && entry.isPartition() && removals.hasDeleteAfter(entry),
+                members.stream()
+                        .flatMap(member ->
+                                recycleBin.getPartitions(member).stream().limit(1))
+                        .anyMatch(state ->
+                                removals.getLastChangeIndex(state.getTable().getId()) > 0));
     }
 
     private Optional<RecycleBin.Entry> findEntry(long entryId) {

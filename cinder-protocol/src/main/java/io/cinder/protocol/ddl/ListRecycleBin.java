@@ -21,6 +21,7 @@ public record ListRecycleBin(long afterEntryId) implements LinearizableRead<List
     /// @param lostTableCount the tables of a database that have left the recycle bin
     /// @param isSubjectToLaterDelete whether a `DELETE` since the drop would apply to the recovered partition, as
     ///     it does before feature level 3; null from a leader of release 0.2.0
+    /// @param hasRemovedRows whether `rowCount` may include deleted or reverted rows
     public record Item(
             long entryId,
             DropCause cause,
@@ -31,7 +32,8 @@ public record ListRecycleBin(long afterEntryId) implements LinearizableRead<List
             @Nullable Partition partition,
             long rowCount,
             int lostTableCount,
-            @Nullable Boolean isSubjectToLaterDelete) {
+            @Nullable Boolean isSubjectToLaterDelete,
+            boolean hasRemovedRows) {
         /// Returns `isSubjectToLaterDelete`. If the leader does not state it, each `DELETE` in `tableRemovals` may
         /// be later than the drop.
         public boolean mayBeSubjectToLaterDelete(List<RowRemoval> tableRemovals) {

@@ -55,7 +55,7 @@ import java.util.Map;
 ///   `CommittedPosition.epochNonce`; `pendingLossCount` and `epochMillis` in `Heartbeat`; `isSubjectToLaterDelete` in
 ///   `ListRecycleBin`; `nodeEpochMillis` in `SnapshotPoint.AtTime`; `logMessage` in the failure of a request;
 ///   `refusesLoads` in `Heartbeat` and `NodeStatus`; the progress and failures in `PollFileTask` and
-///   `PollRoutineTasks`; `hasRemovedRows` in `ReadTableSizes`; `lastRemovalIndex` in `ReadTabletSizes`.
+///   `PollRoutineTasks`; `hasRemovedRows` in two listings; `lastRemovalIndex` in `ReadTabletSizes`.
 ///
 /// Three changes apply at every level, because a cluster that needs them cannot finalize: `AddStripe` has no effect
 /// with fewer nodes than replicas, stored refusals are truncated, and an oversized catalog is sent without its

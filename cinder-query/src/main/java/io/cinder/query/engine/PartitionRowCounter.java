@@ -72,6 +72,7 @@ final class PartitionRowCounter {
     }
 
     private long scanPartition(TableSnapshot table, PartitionSnapshot partition, QueryDeadline deadline) {
+        deadline.checkActive();
         var scan = new PlanNode.TabletScan(List.of(), List.of(), table.removals(), table.logIndex());
         var count = Aggregation.of(Aggregation.Kind.COUNT, List.of(), /* distinct= */ false);
         var gather = new PlanNode.Gather(

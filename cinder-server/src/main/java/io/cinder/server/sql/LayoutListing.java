@@ -15,8 +15,6 @@ import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.ReadTabletSizes;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
-import io.cinder.query.QueryEngine;
-import io.cinder.query.QuerySession;
 import io.cinder.sql.statement.PartitionNames;
 import io.cinder.sql.statement.QualifiedName;
 import io.cinder.sql.statement.RowFilter;
@@ -68,9 +66,9 @@ final class LayoutListing {
         lastRemovalIndex = sizes == null ? 0 : sizes.lastRemovalIndex();
     }
 
-    StatementResult showPartitions(QueryEngine engine, QuerySession session, RowFilter filter) {
+    StatementResult showPartitions(TableMeter meter, RowFilter filter) {
         Map<PartitionId, Long> rowCounts =
-                tabletSizesBytes == null ? Map.of() : engine.countPartitionRows(table, lastRemovalIndex, session);
+                tabletSizesBytes == null ? Map.of() : meter.countPartitionRows(table, lastRemovalIndex);
         return new ResultTable<PartitionSnapshot>()
                 .addText("PartitionName", this::getName)
                 .addNumber(

@@ -52,7 +52,7 @@ public final class RecycleBinExecutor implements StatementExecutor<RecycleBinSta
                     "TableName",
                     item -> item.table() == null ? null : item.table().name())
             .addText("Cause", Item::cause)
-            .addNumber("RowCount", Item::rowCount);
+            .addColumn("RowCount", DataType.BIGINT, item -> item.hasRemovedRows() ? null : item.rowCount());
 
     @Override
     public StatementResult executeStatement(RecycleBinStatement statement, StatementContext context) {

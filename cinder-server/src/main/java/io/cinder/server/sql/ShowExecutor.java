@@ -114,8 +114,7 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
                     case VisibleView view -> ViewExecutor.showCreateView(view, context);
                 };
             case ShowStatement.Partitions show ->
-                new LayoutListing(show.table(), context)
-                        .showPartitions(engine, QueryExecutor.createListingSession(context), filter);
+                new LayoutListing(show.table(), context).showPartitions(createMeter(context), filter);
             case ShowStatement.Tablets show ->
                 new LayoutListing(show.table(), context).showTablets(node.metadata(), filter);
             case ShowStatement.Engines _ -> ENGINES.createResult(List.of(InformationSchema.ENGINE), filter);
@@ -156,7 +155,11 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
     }
 
     private List<MeasuredTable> measureTables(List<? extends VisibleRelation> tables, StatementContext context) {
-        return new TableMeter(node, engine, QueryExecutor.createListingSession(context)).measureTables(tables);
+        return createMeter(context).measureTables(tables);
+    }
+
+    private TableMeter createMeter(StatementContext context) {
+        return new TableMeter(node, engine, QueryExecutor.createListingSession(context));
     }
 
     private static List<? extends VisibleRelation> selectTables(ShowStatement.Data show, StatementContext context) {

@@ -2,9 +2,12 @@ package io.cinder.server.sql;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.coordinator.LeaderRequest;
@@ -15,12 +18,34 @@ import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.query.QueryEngine;
 import io.cinder.query.QuerySession;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /// Measures the tables of one listing. Its calls block.
-record TableMeter(NodeContext node, QueryEngine engine, QuerySession session) {
+final class TableMeter {
+    /// Tools list tables when they connect, and a paused replica never fails a scan. Later listings continue the count.
+    private static final Duration MAX_COUNT_TIMEOUT = Duration.ofSeconds(10);
+
+    private final NodeContext node;
+    private final QueryEngine engine;
+    private final QuerySession session;
+    private final Stopwatch stopwatch = Stopwatch.createStarted();
+
+    TableMeter(NodeContext node, QueryEngine engine, QuerySession session) {
+        this.node = node;
+        this.engine = engine;
+        this.session = session;
+    }
+
+    /// Like [QueryEngine#countPartitionRows], but leaves the statement the time to return the other columns.
+    Map<PartitionId, Long> countPartitionRows(TableSnapshot table, long lastRemovalIndex) {
+        Duration timeout = Comparators.min(MAX_COUNT_TIMEOUT, session.timeout().dividedBy(2));
+        return engine.countPartitionRows(
+                table, lastRemovalIndex, session.withTimeout(timeout.minus(stopwatch.elapsed())));
+    }
+
     List<MeasuredTable> measureTables(List<? extends VisibleRelation> tables) {
         Map<TableId, ReadTableSizes.TableSize> sizes =
                 node.metadata().getCachedCatalog().featureLevel() < FeatureLevel.LEVEL_2
@@ -52,8 +77,7 @@ record TableMeter(NodeContext node, QueryEngine engine, QuerySession session) {
         try {
             long lastRemovalIndex =
                     callCoordinator(new ReadTabletSizes(tableId)).lastRemovalIndex();
-            return Optional.of(engine.countPartitionRows(table, lastRemovalIndex, session)
-                            .values())
+            return Optional.of(countPartitionRows(table, lastRemovalIndex).values())
                     .filter(rowCounts -> rowCounts.size() == table.partitions().size())
                     .map(rowCounts ->
                             rowCounts.stream().mapToLong(Long::longValue).sum());

@@ -368,6 +368,11 @@ class CorrectionStatementsTest {
         executeSql("DELETE FROM daily WHERE id = 2");
         cluster.queryRows(database, "ADMIN PURGE TABLE daily");
         assertListedRowCounts(0, 1, 1, 1);
+        executeSql("DROP TABLE daily");
+        assertThat(cluster.queryRows(database, "SHOW CATALOG RECYCLE BIN WHERE DbName = '" + database + "'"))
+                .singleElement()
+                .asString()
+                .endsWithIgnoringCase("|null");
     }
 
     private void assertListedRowCounts(int... partitionRowCounts) {
