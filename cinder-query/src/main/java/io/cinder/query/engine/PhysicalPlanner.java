@@ -10,6 +10,7 @@ import io.cinder.query.plan.Pushdown;
 import io.cinder.sql.expression.Coercions;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.Expression.Constant;
+import io.cinder.sql.expression.RoundingGuard;
 import io.cinder.sql.expression.TypeRules;
 import io.cinder.sql.planner.Relation;
 import io.cinder.sql.planner.Scalar;
@@ -63,7 +64,7 @@ record PhysicalPlanner(ScalarTranslator translator, Map<String, TableSnapshot> s
             case Relation.Sort sort -> new ProjectPlanner(expressions, inputs.getFirst()).translateSort(sort);
             case Relation.Join join -> translateJoin(join, inputs.getFirst(), inputs.getLast(), expressions);
             case Relation.SetOperation operation -> translateSetOperation(operation, inputs);
-            case Relation.Barrier _ -> Pushdown.addBarrier(inputs.getFirst());
+            case Relation.Barrier barrier -> translateBarrier(barrier, inputs.getFirst());
             case Relation.Shared shared ->
                 inputs.getFirst().listSteps().stream().anyMatch(PhysicalPlanner::dependsOnRowOrder)
                         ? new PlanNode.Shared(inputs.getFirst(), shared.sharingId())
@@ -79,6 +80,21 @@ record PhysicalPlanner(ScalarTranslator translator, Map<String, TableSnapshot> s
                 aggregate.aggregations().stream().anyMatch(Aggregation::dependsOnRowOrder);
             default -> false;
         };
+    }
+
+    private PlanNode translateBarrier(Relation.Barrier barrier, PlanNode input) {
+        PlanNode rows = Pushdown.addBarrier(input);
+        if (rows.getTypes().stream().noneMatch(TypeRules::isUnbounded)) {
+            return rows;
+        }
+        List<DataType> visibleTypes = translateNode(barrier.input(), Set.of()).getTypes();
+        return Pushdown.addProject(
+                rows,
+                Streams.zip(
+                                rows.createReferences().stream(),
+                                visibleTypes.stream(),
+                                (value, type) -> RoundingGuard.guardViewColumn(value, type, translator.binder()))
+                        .toList());
     }
 
     private PlanNode translateScan(Relation.Scan scan) {

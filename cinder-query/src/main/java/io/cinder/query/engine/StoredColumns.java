@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /// Traces the columns that an `INSERT` stores down its query. While no step reads such a column, it can be an unbounded
-/// decimal. It stops at a [Relation.Barrier], because the digits of an exact quotient reveal its hidden operands.
+/// decimal.
 final class StoredColumns {
     private StoredColumns() {}
 
@@ -27,7 +27,7 @@ final class StoredColumns {
                         .boxed()
                         .flatMap(index -> union.inputColumnIds().stream().map(columnIds -> columnIds.get(index)))
                         .collect(Collectors.toSet());
-            case Relation.Sort _, Relation.Filter _, Relation.Join _ ->
+            case Relation.Sort _, Relation.Filter _, Relation.Join _, Relation.Barrier _ ->
                 Set.copyOf(Sets.difference(outputColumnIds, Scalar.findColumnIds(node.getExpressions())));
             case Relation.Project project -> findCopiedColumns(project, outputColumnIds);
             default -> Set.of();

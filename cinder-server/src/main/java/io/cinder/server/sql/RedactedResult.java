@@ -6,12 +6,12 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.query.QueryResult;
 import io.cinder.query.QueryUsage;
 import io.cinder.query.ResultColumn;
+import io.cinder.sql.expression.RoundingGuard;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// The result of a query with a table that its user may read only through a view. The expressions of the view can fail
-/// for
-/// the values that it excludes, so an error must not quote them.
+/// for the values that it excludes, so an error must not quote them.
 record RedactedResult(QueryResult result) implements QueryResult {
     @Override
     public List<ResultColumn> getColumns() {
@@ -38,8 +38,10 @@ record RedactedResult(QueryResult result) implements QueryResult {
             if (failure.getCode().isRetryable() || failure.getCode() == ErrorCode.QUERY_CANCELLED) {
                 throw failure;
             }
-            throw new CinderException(
-                    failure.getCode(), "(message omitted, because it can quote values that a view excludes)", failure);
+            String message = String.valueOf(failure.getMessage()).contains(RoundingGuard.VIEW_COLUMN_CAUSE)
+                    ? RoundingGuard.VIEW_COLUMN_CAUSE
+                    : "(message omitted, because it can quote values that a view excludes)";
+            throw new CinderException(failure.getCode(), message, failure);
         }
     }
 

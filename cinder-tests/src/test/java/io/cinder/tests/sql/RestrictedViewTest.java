@@ -79,19 +79,23 @@ class RestrictedViewTest {
     }
 
     @Test
-    void storesQuotientAsTheViewShowsIt() {
+    void storesQuotientOnlyIfTheViewShowsAllItsDigits() {
         for (String sql : List.of(
-                "CREATE VIEW shares AS SELECT id / salary AS share FROM staff WHERE id = 2",
+                "CREATE VIEW shares AS SELECT id * 1.0 / salary AS share, salary / 100.0 AS pay, id / 3 AS ratio FROM staff WHERE id = 2",
                 "CREATE TABLE copies (share STRING)",
                 "GRANT SELECT ON shares TO reader_of_" + database,
                 "GRANT LOAD ON copies TO reader_of_" + database)) {
             cluster.getClient().executeStatement(database, sql);
         }
 
-        reader.executeStatement(database, "INSERT INTO copies SELECT share FROM shares");
+        assertThatThrownBy(() -> reader.executeStatement(database, "INSERT INTO copies SELECT share FROM shares"))
+                .hasMessageContaining("ROUND it");
+        reader.executeStatement(database, "INSERT INTO copies SELECT pay FROM shares");
+        reader.executeStatement(database, "INSERT INTO copies SELECT ratio FROM shares");
+        reader.executeStatement(database, "INSERT INTO copies SELECT ROUND(share, 2) FROM shares");
 
-        assertThat(cluster.queryRows(database, "SELECT share FROM copies"))
-                .isEqualTo(cluster.queryRows(database, "SELECT CAST(share AS CHAR) FROM shares"));
+        assertThat(cluster.queryRows(database, "SELECT share FROM copies ORDER BY 1"))
+                .containsExactly("0.00", "0.6666666666666666", "8734.21");
     }
 
     @Test
