@@ -204,7 +204,7 @@ final class MembershipService {
                     if (supportedLevel < featureLevel) {
                         throw new CinderException(
                                 ErrorCode.INVALID_ARGUMENT,
-                                "The coordinator at address=%s has not reported support for the cluster's featureLevel=%d; upgrade it first"
+                                "The coordinator at address=%s has not answered, or does not support the cluster's featureLevel=%d; upgrade it, or repeat the statement"
                                         .formatted(address, featureLevel));
                     }
                     return Empty.INSTANCE;
