@@ -6,7 +6,7 @@
 |---|---|
 | WRONG-43. ISO-2022-KR and ISCII stored U+FFFD for invalid bytes | A bug: the JDK's decoders replace them despite `REPORT`. `Transcoder` refuses that character from an encoding that lacks it. `TextEncodingTest.refusesBytesThatADecoderReplaces` |
 | WRONG-43. A key in NFD missed its column in NFC | A bug for Hangul, whose column became NULL; a Latin key was already rejected as similar. `KeySpelling` composes keys. `JsonKeySpellingTest.rejectsAContractionOfAMissingKey` |
-| LOSS-47. `csv_with_names_and_types` without types dropped the first row | A bug. A line of types with a field that starts like a number or date is refused. A row of only words still passes as types, whose names differ among writers. `CsvTest.refusesARowInPlaceOfTheLineOfTypes` |
+| LOSS-47. `csv_with_names_and_types` without types dropped the first row | A bug. See [its file](loss-47-missing-line-of-types.md). |
 | `x = x + 1` gives NULL for an absent key, although `x` has a `DEFAULT` | Repeats. Unchanged: the expression reads the field, not the column |
 | `trim_double_quotes` makes `"\N"` NULL | Repeats. Unchanged: such quotes are removed first, and protect nothing |
 | WRONG-43. A one-column file with CR line ends is one row | A bug. An input without any LF is refused if an unquoted CR is within its only field. `CsvTest.refusesOneColumnWhoseLinesEndWithCarriageReturns` |

@@ -233,6 +233,44 @@ class CsvTest {
                 .hasMessageContaining("values instead of types");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Alice,Paris",
+                "text,hello",
+                "Long Beach,Time Warner",
+                "small,large",
+                "\\N,a",
+                "NULL,NULL",
+                ".5,text",
+                ","
+            })
+    void refusesRowOfWordsAsLineOfTypes(String line) {
+        assertThatThrownBy(() -> readRows("c0,c1\n" + line + "\n2,b", "format=csv_with_names_and_types"))
+                .hasMessageContaining("values instead of types");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"UInt64\",\"LowCardinality(Nullable(String))\"",
+                "Decimal(10,2),FixedString(16)",
+                "Enum8(':)' = 1, '2b' = 2),DateTime64(3, 'UTC')",
+                "LARGEINT,DATETIMEV2",
+                "DECIMAL128I,QUANTILE_STATE",
+                "DECIMALV3(9, 0),struct<a:int,b:array<string>>",
+                "int(10) unsigned zerofill,mediumtext",
+                "double precision,timestamp(3) without time zone",
+                "NUMBER,NVARCHAR2(10)",
+                "datetime64[ns, UTC],object",
+                "IntegerType(),large_string",
+                "int4,character varying[],user_defined"
+            })
+    void skipsLineOfTypesOfCommonWriters(String line) {
+        assertThat(readRows("c0,c1\n" + line + "\n2,b", "format=csv_with_names_and_types"))
+                .isEqualTo("[[2, b]]");
+    }
+
     @Test
     void refusesOneColumnWhoseLinesEndWithCarriageReturns() {
         InputPlan plan = createPlan(List.of(new Column(0, "name", DataType.STRING, true)));

@@ -11,14 +11,10 @@ import io.cinder.format.scan.ByteSearch;
 import io.cinder.format.value.Excerpts;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// Consumes the lines before the first record: skipped lines, the header and the line of types. Not thread-safe.
 public final class CsvPreamble {
-    /// No name of a type starts like a number or a date.
-    private static final Pattern NUMERIC_START = Pattern.compile("^\\s*[-+]?\\d");
-
     private final CsvSyntax syntax;
     private final CsvCursor cursor;
     private final int rowFieldCount;
@@ -102,8 +98,12 @@ public final class CsvPreamble {
             if (header == null) {
                 header = new CsvHeader(
                         new String(buffer, start, end - start, UTF_8).strip(), readNames(buffer, start, end));
-            } else if (readNames(buffer, start, end).stream().anyMatch(NUMERIC_START.asPredicate())) {
-                throw createError(buffer, start, end, "it has values instead of types; set format to csv_with_names");
+            } else if (!CsvTypeLine.hasTypeNames(readNames(buffer, start, end))) {
+                throw createError(
+                        buffer,
+                        start,
+                        end,
+                        "it has values instead of types; set format to csv_with_names, or, if these are types, set format to csv, add 2 to skip_lines and list the names in columns");
             }
         }
         return end;

@@ -1,0 +1,22 @@
+# LOSS-47: `csv_with_names_and_types` dropped the first row of an input without types
+
+**Found by** an examination of leads about formats, run by a model.
+
+**Symptom.** The load succeeded with one row fewer.
+
+**Cause.** The second line was skipped unread.
+
+**Failed attempt.** Refusing a field that starts like a number missed rows of only words. An independent test of loads, run by a
+model, also found that it refused an unquoted `Decimal(10,2)`.
+
+**Fix.** `CsvTypeLine` removes the arguments of types, also across separators. Over half of the non-empty names must then be known
+types, and none may start like a number.
+
+**Rejected.** Requiring that all names are known refuses user-defined types. Requiring only one accepts any row with the word `text`.
+
+**Tests.** `CsvTest.refusesARowInPlaceOfTheLineOfTypes`, `refusesRowOfWordsAsLineOfTypes` and `skipsLineOfTypesOfCommonWriters`.
+
+**Cost.** A line with no types, or of which half are unknown, is refused. The error names the options that skip it.
+
+**Remains.** A first row in which most values are names of types cannot be distinguished from a line of types
+(`remainders.py row_of_type_names`).
