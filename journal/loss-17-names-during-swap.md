@@ -21,7 +21,11 @@ independent test found, a Doris Flink job could not abort its leftovers, and nev
 **Tests.** `InsertTest.storesEveryValueWhileItsTableIsSwapped`, `CatalogTest.refusesPartitionKeyOfTableThatHasLostItsName`,
 `TwoPhaseCommitTest.continuesTransactionUnderItsOriginalTableNameAndGrantAfterSwap`.
 
-**Cost.** One catalog read per `INSERT` of a query, and a name in each two-phase record.
+**Two swaps.** A review of this file, run by a model, reproduced a gap: two swaps that undid each other during the planning passed
+the check, so `INSERT INTO t SELECT ... FROM t` copied rows between the tables. The check now uses the query's own snapshot instead
+of a later catalog (`InsertTest.readsAndWritesTheSameTableWhileSwapsUndoEachOther`, a race). So does the second count of a `DELETE`.
+
+**Cost.** A name in each two-phase record.
 
 **Remains.** Before level 3, the leader checks the ID without the entries in flight, and a transaction of a renamed table
-accepts any name from its user. Two swaps that undo each other while an `INSERT` plans its query are not noticed.
+accepts any name from its user.

@@ -2,6 +2,7 @@ package io.cinder.query;
 
 import io.cinder.core.id.TableId;
 import io.cinder.protocol.metadata.ClusterSnapshot;
+import io.cinder.protocol.metadata.TableDescriptor;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
@@ -39,6 +40,11 @@ public final class StatementSnapshot {
             generation++;
         }
         return snapshot;
+    }
+
+    /// Returns whether a snapshot has been taken in which the name in `table` does not refer to that table.
+    public boolean hasMovedName(String databaseName, TableDescriptor table) {
+        return snapshot != null && !snapshot.catalog().hasSameName(databaseName, table);
     }
 
     public void discardSnapshot() {

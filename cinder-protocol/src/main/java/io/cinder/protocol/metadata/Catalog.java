@@ -69,6 +69,13 @@ public record Catalog(
         return Optional.empty();
     }
 
+    /// Returns whether the name in `table` refers to that table.
+    public boolean hasSameName(String databaseName, TableDescriptor table) {
+        return findTable(databaseName, table.getName())
+                .filter(current -> current.id().equals(table.id()))
+                .isPresent();
+    }
+
     public Optional<TableDescriptor> findTable(TableId tableId) {
         return tables.stream().filter(table -> table.id().equals(tableId)).findFirst();
     }

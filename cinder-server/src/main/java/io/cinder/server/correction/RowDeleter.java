@@ -19,6 +19,7 @@ import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.query.QueryResult;
+import io.cinder.query.StatementSnapshot;
 import io.cinder.query.plan.RowPredicates;
 import io.cinder.server.sql.QueryExecutor;
 import io.cinder.server.sql.StatementContext;
@@ -35,8 +36,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,13 +83,7 @@ record RowDeleter(QueryExecutor queries, StatementContext context) {
         context.callCoordinator(command.withMatchedLoads(matches.loads()));
         var result = new StatementResult.Done(matches.rowCount(), "");
         if (matches.loads() != null) {
-            result = correctCount(
-                    result,
-                    table,
-                    command,
-                    tableName,
-                    statement.condition(),
-                    () -> context.hasSameName(databaseName, table));
+            result = correctCount(result, table, command, databaseName, tableName, statement.condition());
         }
         // The condition may quote the values that are being deleted.
         LOG.info(
@@ -118,9 +113,9 @@ record RowDeleter(QueryExecutor queries, StatementContext context) {
             StatementResult.Done counted,
             TableDescriptor table,
             DeleteRows command,
+            String databaseName,
             String tableName,
-            String condition,
-            BooleanSupplier hasSameName) {
+            String condition) {
         boolean isEvaluating = false;
         try {
             FindUncountedDelete.Response outcome =
@@ -134,8 +129,10 @@ record RowDeleter(QueryExecutor queries, StatementContext context) {
             }
             String query = "SELECT COUNT(*) FROM %s FOR VERSION AS OF %d WHERE (%s)"
                     .formatted(tableName, commitIndex - 1, condition);
-            try (QueryResult result = queries.startQuery(query, context, /* storesResult= */ false)) {
-                if (!hasSameName.getAsBoolean()) {
+            var snapshot = new StatementSnapshot();
+            try (QueryResult result =
+                    queries.startQuery(query, context, /* storesResult= */ false, Set.of(), snapshot)) {
+                if (snapshot.hasMovedName(databaseName, table)) {
                     return markInexact(counted, "The table was renamed");
                 }
                 isEvaluating = true;

@@ -27,6 +27,7 @@ import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.Overwrite;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.query.QueryResult;
+import io.cinder.query.StatementSnapshot;
 import io.cinder.server.memory.TokenBudget;
 import io.cinder.server.sql.QueryExecutor;
 import io.cinder.server.sql.StatementContext;
@@ -118,9 +119,11 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
         Supplier<Optional<Body>> openEarlierBody;
         switch (statement.source()) {
             case InsertStatement.QuerySource(QueryStatement query) -> {
-                QueryResult result = queries.openResult(query, context, /* storesResult= */ true, exactColumnIndexes);
+                var querySnapshot = new StatementSnapshot();
+                QueryResult result =
+                        queries.openResult(query, context, /* storesResult= */ true, exactColumnIndexes, querySnapshot);
                 // The query has resolved its names in a later snapshot, and must agree with the target on each.
-                if (!context.hasSameName(databaseName, table)) {
+                if (querySnapshot.hasMovedName(databaseName, table)) {
                     result.close();
                     return insertRows(statement, context, rowError);
                 }

@@ -46,7 +46,17 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
     /// @param exactColumnIndexes the result columns that go into integer or DECIMAL columns
     public QueryResult openResult(
             QueryStatement statement, StatementContext context, boolean storesResult, Set<Integer> exactColumnIndexes) {
-        QueryResult result = startQuery(statement.sql(), context, storesResult, exactColumnIndexes, null);
+        return openResult(statement, context, storesResult, exactColumnIndexes, null);
+    }
+
+    /// @param snapshot receives the snapshot in which the query resolves its names
+    public QueryResult openResult(
+            QueryStatement statement,
+            StatementContext context,
+            boolean storesResult,
+            Set<Integer> exactColumnIndexes,
+            @Nullable StatementSnapshot snapshot) {
+        QueryResult result = startQuery(statement.sql(), context, storesResult, exactColumnIndexes, snapshot);
         context.addCleanupAction(result::close);
         context.setLastQuery(result);
         return result;
@@ -104,7 +114,8 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
         return startQuery(sql, context, storesResult, Set.of(), null);
     }
 
-    private QueryResult startQuery(
+    /// @param snapshot receives the snapshot in which the query resolves its names
+    public QueryResult startQuery(
             String sql,
             StatementContext context,
             boolean storesResult,

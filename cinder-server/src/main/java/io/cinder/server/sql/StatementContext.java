@@ -352,10 +352,7 @@ public final class StatementContext {
 
     /// Returns whether the name in `table` still refers to that table.
     public boolean hasSameName(String databaseName, TableDescriptor table) {
-        return readCatalog()
-                .findTable(databaseName, table.getName())
-                .filter(current -> current.id().equals(table.id()))
-                .isPresent();
+        return readCatalog().hasSameName(databaseName, table);
     }
 
     Duration getCoordinatorTimeout() {

@@ -182,6 +182,37 @@ class InsertTest {
     }
 
     @Test
+    void readsAndWritesTheSameTableWhileSwapsUndoEachOther() {
+        executeSql("CREATE TABLE other LIKE sales");
+        executeSql("INSERT INTO sales (id) VALUES (1)");
+        executeSql("INSERT INTO other (id) VALUES (2)");
+        // The long list prolongs the planning, so that several swaps fit into it.
+        String statement = IntStream.range(0, 5_000)
+                .mapToObj(String::valueOf)
+                .collect(
+                        Collectors.joining(",", "INSERT INTO sales (id) SELECT MAX(id) FROM sales WHERE id IN (", ")"));
+        var isFinished = new AtomicBoolean();
+        CompletableFuture<Void> swaps = CompletableFuture.runAsync(() -> {
+            for (int index = 0; index < 1_000 && !isFinished.get(); index++) {
+                cluster.getClient().executeStatement(database, "ALTER TABLE sales SWAP WITH other");
+            }
+        });
+        try {
+            for (int index = 0; index < 40 && !swaps.isDone(); index++) {
+                assertThat(executeSql(statement)).contains("Success");
+            }
+        } finally {
+            isFinished.set(true);
+        }
+        swaps.join();
+
+        assertThat(cluster.queryRows(
+                        database,
+                        "SELECT COUNT(DISTINCT id) FROM sales UNION ALL SELECT COUNT(DISTINCT id) FROM other"))
+                .containsExactly("1", "1");
+    }
+
+    @Test
     void refusesComputedStringsBeyondTheMemoryForStatements() {
         executeSql("CREATE TABLE documents (text STRING)");
         IntFunction<String> formatRow = "(LPAD('%d', 1000000, 'x'))"::formatted;
