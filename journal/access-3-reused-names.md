@@ -18,4 +18,5 @@ two-phase transaction to the identity too: a script that drops and creates a use
 **Cost.** About 4 bytes per history record. A lookup of rejected rows reads the catalog from the leader, except for a cluster
 administrator.
 
-**Remains.** A user that was created again before the upgrade was finalized still counts as its predecessor.
+**Remains.** A user that was created again before the upgrade was finalized still counts as its predecessor, because
+no account had the index of its creation (`known_secrets.py recreated_user`).

@@ -12,4 +12,4 @@ Only a login that delivers the password avoids this. Without TLS, that needs an 
 default, and clients that know only `mysql_native_password` could not log in at all; see [authentication](authentication.md).
 
 The mask already separates the two secrets, and whoever knows the cluster secret controls the cluster. What remains at risk is a
-guessable password that is used elsewhere too. Long random passwords avoid it.
+guessable password that is used elsewhere too. Long random passwords avoid it. `known_secrets.py fast_password_hash` shows the limit.

@@ -26,4 +26,5 @@ The length now applies to the label without the suffix.
 
 **Remains.** Take a connector whose first attempt never arrived, and whose retry `_1` committed without a response. Its `_2`
 must get `Success` and load nothing. A program with the same library and the label `P_0_TABLE_UUID_n` sends the same bytes for
-two equal batches, so no server can tell them apart. Behind a proxy that replaces `User-Agent`, that run loads twice.
+two equal batches, so no server can tell them apart. Behind a proxy that replaces `User-Agent`, that run loads twice
+(`remainders.py replaced_user_agent`).

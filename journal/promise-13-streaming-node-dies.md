@@ -19,4 +19,4 @@ their hashes: partial aggregates differ between two runs. Requesting slices that
 **Cost.** The first row of such a tablet waits for its last, also below a local join with a `LIMIT`. A scan has up to four files.
 
 **Remains.** If the disk of the query's own node is also nearly full, stalled or failing, the rows are streamed as before. If
-it fails while a finished file is read, the query fails.
+it fails while a finished file is read, the query fails. `known_streaming.py` shows the first case.

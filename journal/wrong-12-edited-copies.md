@@ -41,3 +41,4 @@ Files of earlier releases get the new labels only when a rerun skips them.
 **A rename before level 3.** The labels of 0.2.0 hash a name that nothing recorded, and the coordinator keeps only hashes of labels.
 Two designs were rejected. Searching for the file's fingerprint reads every label of the cluster for each new file. Finding the label's
 text by size in the load history also scans for each file, and works only until that history expires.
+`known_load_command.py` shows this case, and that of commands on different machines.

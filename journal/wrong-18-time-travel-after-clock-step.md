@@ -28,6 +28,6 @@ snapshot depends on which side of such a step was right.
 no step. Its stamps equal those of correct clocks with a part of the outage earlier, so no rule over them can help, and its changes
 count from the times that it showed. `COMMIT_TIME` in listings and reverts is still the leader's wall time.
 
-**Test.** `TimeTravelClockTest`.
+**Test.** `TimeTravelClockTest`. `known_time_travel.py` shows what remains.
 
 **Cost.** The request has the node's time. A time within about 10 s of a wrongly stamped change can be refused.

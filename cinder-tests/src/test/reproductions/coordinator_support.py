@@ -154,6 +154,13 @@ class Deployment:
         require(response.status == 200, f"CREATE DATABASE failed: {response}")
         return self
 
+    def upgrade_servers(self) -> None:
+        """Restart all processes with the release in the working directory, and finalize the upgrade."""
+        for server in reversed(self.servers):
+            server.stop(signal.SIGTERM)
+        self.start()
+        wait_until(lambda: self.execute_sql("ALTER SYSTEM FINALIZE UPGRADE") is not None, 30, "the finalization")
+
     def execute_sql(self, statement: str, timeout: float = 30) -> list[list]:
         return self.clients[0].execute_sql(statement, timeout=timeout)
 

@@ -2,8 +2,9 @@
 
 import subprocess
 import time
+import uuid
 
-from known_support import count_rows, load_rows, run_cases, send_transaction_step
+from known_support import IS_CONTROL, count_rows, load_rows, run_cases, send_transaction_step
 from lib.bar import require
 from lib.client import DATABASE
 from lib.cluster import Cluster
@@ -24,6 +25,26 @@ def json_key_synonym(cluster: Cluster) -> str:
 
 def lone_grouping_point(cluster: Cluster) -> str:
     return require_value(cluster, "grouped", "DECIMAL(12,3)", b"1\t1.234\n", {}, "1234.000")
+
+
+def row_of_type_names(cluster: Cluster) -> str:
+    client = cluster.clients[0]
+    client.execute_sql("CREATE TABLE formats (name STRING)")
+    client.send_native_load("formats", "formats", b"name\ntext\nimage\n", {"format": "csv_with_names_and_types"})
+    row_count = count_rows(client, "formats")
+    require(row_count in (0, 2), f"row_count={row_count}, expected 2 or a refusal")
+    return str(row_count)
+
+
+def replaced_user_agent(cluster: Cluster) -> str:
+    """The first attempt of the Doris Flink connector's batch mode never arrives, and the response to its second is lost."""
+    client, label = cluster.clients[0], f"job_0_proxied_{uuid.uuid4()}"
+    client.execute_sql("CREATE TABLE proxied (id INT)")
+    for attempt in (1, 2):
+        load_rows(client, "proxied", f"{label}_{attempt}", b"1\n", {"User-Agent": "Apache-HttpClient/4.5.13" if IS_CONTROL else "proxy"})
+    row_count = count_rows(client, "proxied")
+    require(row_count == 1, f"row_count={row_count}, expected 1")
+    return str(row_count)
 
 
 def short_excerpt(cluster: Cluster) -> str:
@@ -60,4 +81,4 @@ def abandoned_prepare(cluster: Cluster) -> str:
     return state
 
 
-run_cases([json_key_synonym, lone_grouping_point, short_excerpt, replay_under_new_label, abandoned_prepare])
+run_cases([json_key_synonym, lone_grouping_point, row_of_type_names, replaced_user_agent, short_excerpt, replay_under_new_label, abandoned_prepare])
