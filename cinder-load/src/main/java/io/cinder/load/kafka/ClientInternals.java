@@ -74,6 +74,16 @@ final class ClientInternals {
         }
     }
 
+    static void invokeDeclaredMethod(Object owner, String name) {
+        try {
+            Method method = owner.getClass().getDeclaredMethod(name);
+            method.setAccessible(true);
+            method.invoke(owner);
+        } catch (ReflectiveOperationException failure) {
+            throw createAccessError(owner, name, failure);
+        }
+    }
+
     /// Returns a proxy that passes the calls named `methodName` to `handler`, and the others to `target`.
     static <T> T interceptMethod(Class<T> type, T target, String methodName, InvocationHandler handler) {
         return Reflection.newProxy(
@@ -105,6 +115,6 @@ final class ClientInternals {
     }
 
     private static LinkageError createAccessError(Object owner, String name, Exception cause) {
-        return new LinkageError("Cannot access field=%s of %s".formatted(name, owner.getClass()), cause);
+        return new LinkageError("Cannot access member=%s of %s".formatted(name, owner.getClass()), cause);
     }
 }

@@ -61,7 +61,19 @@ final class ConsumerNetwork {
                 new BrokerConnections(ValueIterator.MAX_VALUE_BYTES + RESPONSE_MARGIN_BYTES, memory::reserveResponse);
         this.topic = topic;
         Object delegate = ClientInternals.readField(consumer, "delegate");
-        fetchBuffer = ClientInternals.readField(ClientInternals.readField(delegate, "fetcher"), "fetchBuffer");
+        Object fetcher = ClientInternals.readField(delegate, "fetcher");
+        fetchBuffer = ClientInternals.readField(fetcher, "fetchBuffer");
+        // The consumer sends no fetch to a broker in this set. While another consumer waits for its memory, it thus
+        // only consumes its responses, and keeps its connections, whose position checks would need that memory.
+        ClientInternals.replaceField(
+                fetcher,
+                "nodesWithPendingFetchRequests",
+                Set.class,
+                nodeIds -> ClientInternals.interceptMethod(
+                        Set.class,
+                        nodeIds,
+                        "contains",
+                        (_, _, arguments) -> memory.isBlockingOthers() || nodeIds.contains(arguments[0])));
         metadata = (Metadata) ClientInternals.readField(delegate, "metadata");
         requests = (ConsumerNetworkClient) ClientInternals.readField(delegate, "client");
         networkClient = (KafkaClient) ClientInternals.readField(requests, "client");
@@ -80,6 +92,16 @@ final class ConsumerNetwork {
         Set<TopicPartition> partitions = Set.copyOf(reconnectedPartitions);
         reconnectedPartitions.clear();
         return partitions;
+    }
+
+    /// Precedes each poll. A partition's compressed records could keep the memory for a long time, so the rest is
+    /// fetched again later. Each partition of a response still advances by at least one record.
+    void discardStartedFetchIfBlocking() {
+        if (memory.isBlockingOthers()
+                && ClientInternals.readField(fetchBuffer, "nextInLineFetch") instanceof CompletedFetch current
+                && (Integer) ClientInternals.readField(current, "recordsRead") > 0) {
+            ClientInternals.invokeDeclaredMethod(current, "drain");
+        }
     }
 
     /// Follows each poll. The consumer would keep its last response for as long as the topic is idle.

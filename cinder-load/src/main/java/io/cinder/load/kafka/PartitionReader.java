@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -31,9 +30,7 @@ final class PartitionReader implements AutoCloseable {
 
     private final TopicAdmin admin;
     private final ConsumerMemory memory;
-    private final Supplier<ResumingConsumer> consumerFactory;
-    private @Nullable ResumingConsumer currentConsumer;
-    private boolean consumerHasProgress;
+    private final ResumingConsumer consumer;
     private TopicOffsets position;
     private long batchCount;
     private @Nullable OffsetOutOfRangeException discontinuity;
@@ -43,9 +40,7 @@ final class PartitionReader implements AutoCloseable {
         this.memory = memory;
         this.admin = admin;
         position = start;
-        consumerFactory =
-                () -> new ResumingConsumer(spec, position, maxFetchBytes, admin::findTombstoneRetention, memory);
-        currentConsumer = consumerFactory.get();
+        consumer = new ResumingConsumer(spec, start, maxFetchBytes, admin::findTombstoneRetention, memory);
     }
 
     EventBatch readBatch(TopicOffsets start, int maxBytes) throws ExecutionException, InterruptedException {
@@ -53,10 +48,6 @@ final class PartitionReader implements AutoCloseable {
         EventBatch batch = new EventBatch(start);
         batch.setReadTime(System.currentTimeMillis());
         memory.startBatch(maxBytes);
-        ResumingConsumer consumer = acquireConsumer();
-        if (consumer == null) {
-            return batch;
-        }
         long deadlineNanos = System.nanoTime() + BATCH_INTERVAL.toNanos();
         while (discontinuity == null
                 && consumer.findOversizedRecord().isEmpty()
@@ -90,7 +81,6 @@ final class PartitionReader implements AutoCloseable {
                             + ". Give the nodes a larger heap, or skip it with ALTER ROUTINE LOAD and \"force\" = \"true\", and resume");
         }
         consumer.findOutage().ifPresent(batch::setOutage);
-        consumerHasProgress |= batch.hasProgress();
         position = batch.getEnd();
         return batch;
     }
@@ -98,28 +88,7 @@ final class PartitionReader implements AutoCloseable {
     @Override
     public void close() {
         try (memory) {
-            closeConsumer();
-        }
-    }
-
-    /// Returns null while this reader releases its memory for another. Otherwise, a backlog of large records would keep
-    /// that memory until it ends.
-    private @Nullable ResumingConsumer acquireConsumer() {
-        if (consumerHasProgress && discontinuity == null && memory.isBlockingOthers()) {
-            closeConsumer();
-            memory.releaseBuffers();
-        }
-        if (currentConsumer == null && !memory.hasCharge()) {
-            currentConsumer = consumerFactory.get();
-        }
-        return currentConsumer;
-    }
-
-    private void closeConsumer() {
-        if (currentConsumer != null) {
-            currentConsumer.close();
-            currentConsumer = null;
-            consumerHasProgress = false;
+            consumer.close();
         }
     }
 

@@ -67,6 +67,7 @@ final class ResumingConsumer implements AutoCloseable {
     ///
     /// @throws OffsetOutOfRangeException if the log no longer has a position
     void pollRecords(Duration timeout, EventBatch batch, int maxBatchBytes) {
+        network.discardStartedFetchIfBlocking();
         deserializer.startPoll(maxBatchBytes - batch.getMemoryBytes());
         ConsumerRecords<ByteBuffer, ByteBuffer> records;
         try {

@@ -301,11 +301,7 @@ class KafkaEventLogTest {
         try (var backlog = new TopicReader("large-backlog");
                 var waiting = new TopicReader("large-waiting")) {
             for (TopicReader reader : List.of(backlog, waiting)) {
-                TopicOffsets start = reader.position;
-                reader.loadValues(Collections.nCopies(reader.equals(backlog) ? 10 : 1, value));
-                reader.position = start;
-                reader.log.close();
-                reader.log = new KafkaEventLog(reader.spec, UnaryOperator.identity(), Runnable::run, budget);
+                reader.restartWithBacklog(Collections.nCopies(reader.equals(backlog) ? 10 : 1, value), budget);
             }
             backlog.readUntil(1);
 
@@ -328,6 +324,29 @@ class KafkaEventLogTest {
                 waiting.readUntil(1);
                 return pool.getUsedBytes() == 0;
             });
+        }
+    }
+
+    @Test
+    void readerThatReleasedItsMemoryDoesNotReadItsLargeRecordAgain() throws Exception {
+        var budget = new LargeRecordBudget(MemoryPool.createRoot("loads", 2 * MAX_BATCH_BYTES));
+        List<String> values = List.of("1".repeat(2 * MAX_BATCH_BYTES));
+        try (var first = new TopicReader("large-first");
+                var second = new TopicReader("large-second")) {
+            first.restartWithBacklog(values, budget);
+            second.restartWithBacklog(values, budget);
+            first.readUntil(1);
+            CompletableFuture<?> read = CompletableFuture.runAsync(() -> second.readUntil(1));
+            Waits.waitUntil("the second reader waits", TestCluster.TIMEOUT, budget::hasWaitingOwner);
+            Waits.waitUntil("the second reader has the budget", TestCluster.TIMEOUT, () -> {
+                first.log.fetchBatch(first.position, MAX_BATCH_BYTES).join();
+                return read.isDone();
+            });
+
+            // The second reader starts no further batch, and so keeps the whole budget.
+            first.loadValues(List.of("small"));
+
+            assertThat(first.position.getOffsets()).containsEntry(0, 2L);
         }
     }
 
@@ -373,6 +392,14 @@ class KafkaEventLogTest {
             position = start;
             log.close();
             log = new KafkaEventLog(spec, UnaryOperator.identity(), Runnable::run);
+        }
+
+        void restartWithBacklog(List<String> values, LargeRecordBudget budget) {
+            TopicOffsets start = position;
+            loadValues(values);
+            position = start;
+            log.close();
+            log = new KafkaEventLog(spec, UnaryOperator.identity(), Runnable::run, budget);
         }
 
         /// Appends and reads `values`, and returns the sizes of the batches.
