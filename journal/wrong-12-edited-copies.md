@@ -25,6 +25,14 @@ An independent check of recorded histories, run by a model, doubled rows in two 
   Commands on different machines can still overlap. A shared label for the rows would change the labels of 0.2.0, and a prepared
   transaction as a lock would block the rerun after a crash. That case needs a commit of several labels at once.
 
+An independent test of that fix, run by a model, found that a suspended command blocked unrelated indented JSON files without a message.
+Every label was locked exclusively, also that of the first line `[`. Labels that a file only looks up now have shared locks, and a command
+reports a wait (`FilePusherTest.doesNotBlockProcessWhoseFileSharesOnlyTheFirstLine`). It also doubled a file of one row and its prepended
+copy in one command, because the last record's label had no lock. It now has one, and a command remembers its files' last rows, so either
+order is refused (`refusesPrependedCopyDuringTheLoadOfItsOnlyOriginalRow`, `refusesFileOfOneRowAfterItsPrependedCopyInTheSameCommand`).
+In a later command, the file of one row counts as a short excerpt. The locks also include the cluster's ID: a load of the same file
+into another cluster had counted as a concurrent rerun, which skips the locks.
+
 **Tests.** `RunSamplerTest`, `LoadAndSqlCommandTest.refusesReorderedCopy`, `refusesCopiesThatShareRunsOfRows`, `refusesAppendedCopyWithAnotherHeaderOrJsonLayout` and
 `loadsUnrelatedFilesWithFewDistinctRows`.
 

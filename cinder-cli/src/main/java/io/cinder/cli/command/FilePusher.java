@@ -1,6 +1,7 @@
 package io.cinder.cli.command;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.cinder.client.CinderClient;
 import io.cinder.client.ClientException;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -53,6 +55,7 @@ final class FilePusher {
     private final String database;
     private final String table;
     private final boolean allowsReplacedFiles;
+    private final Consumer<Path> onWait;
 
     /// Those of the files in progress. Files that share one may repeat each other, and must not pass their checks
     /// concurrently. Guarded by itself.
@@ -61,11 +64,16 @@ final class FilePusher {
     /// The cluster has only the longest prefix of a file, which does not reveal a shorter copy.
     private final Set<TableLabel> pushedPrefixLabels = ConcurrentHashMap.newKeySet();
 
-    FilePusher(CinderClient client, String database, String table, boolean allowsReplacedFiles) {
+    /// Of the files without filtered rows. A file of one row may get its lock after a prepended copy.
+    private final Set<TableLabel> pushedLastRecords = ConcurrentHashMap.newKeySet();
+
+    /// @param onWait gets each file that has to wait for another command
+    FilePusher(CinderClient client, String database, String table, boolean allowsReplacedFiles, Consumer<Path> onWait) {
         this.client = client;
         this.database = database;
         this.table = table;
         this.allowsReplacedFiles = allowsReplacedFiles;
+        this.onWait = onWait;
     }
 
     PushResult pushWithLabel(Path path, Map<String, String> options, String label) throws IOException {
@@ -100,22 +108,40 @@ final class FilePusher {
                         runLabels.stream())
                 .distinct()
                 .toList();
-        // Not locked, because unrelated files often end with one equal row.
+        // Locked exclusively only by a file of one row, because unrelated files often end with one equal row.
         List<String> lastRecordLabels =
                 LoadFile.deriveRunLabels(List.of(hashes.runs().lastRecord()));
+        FileLabels current = labelsByName.getFirst();
+        Set<String> markers =
+                new LinkedHashSet<>(LoadFile.deriveRunLabels(hashes.runs().marked()));
+        markers.add(current.pathLabel());
+        if (hashes.mainSuffixIndex() >= 0) {
+            markers.add(current.suffixLabels().get(hashes.mainSuffixIndex()));
+        }
+        if (names.featureLevel() < FeatureLevel.LEVEL_3) {
+            markers.addAll(contentLabels);
+        }
+        boolean hasOneRecord = hashes.runs().recordCount() == 1;
+        Set<String> writtenLabels = Sets.newHashSet(current.rowsLabel(), current.legacyLabel());
+        writtenLabels.addAll(markers);
+        if (hasOneRecord) {
+            writtenLabels.addAll(lastRecordLabels);
+        }
+        Iterable<String> allLabels = Iterables.concat(checkedLabels, lastRecordLabels);
+        var lastRecord = new TableLabel(tableId, lastRecordLabels.getFirst());
         lockLabels(checkedLabels);
-        try (var processLocks = new ProcessLocks((database + "." + table).toLowerCase(Locale.ROOT))) {
-            processLocks.lockLabels(labelsByName.getFirst().rowsLabel(), checkedLabels);
+        try (var processLocks = new ProcessLocks(
+                (names.clusterId() + "/" + database + "." + table).toLowerCase(Locale.ROOT),
+                () -> onWait.accept(path))) {
+            processLocks.lockLabels(current.rowsLabel(), allLabels, writtenLabels);
             Set<String> committed = new HashSet<>();
-            for (List<String> labels :
-                    Iterables.partition(Iterables.concat(checkedLabels, lastRecordLabels), LABELS_PER_LOOKUP)) {
+            for (List<String> labels : Iterables.partition(allLabels, LABELS_PER_LOOKUP)) {
                 TableLabels found = readLabels(labels);
                 if (tableId != null && found.tableId() != null && !tableId.equals(found.tableId())) {
                     return Optional.empty();
                 }
                 committed.addAll(found.committedLabels());
             }
-            FileLabels current = labelsByName.getFirst();
             // A file without records repeats no other, and rows may be appended to it.
             boolean isEmpty = current.prefixLabels().isEmpty() && runLabels.isEmpty();
             String rowsLabel = findEarlierLoad(labelsByName, committed).orElse(null);
@@ -127,6 +153,9 @@ final class FilePusher {
                             Iterables.concat(contentLabels, runLabels, lastRecordLabels),
                             committed);
                 }
+                if (hasOneRecord && pushedLastRecords.contains(lastRecord)) {
+                    throw createConflict("Its only row is the last of the rows of a loaded file");
+                }
                 rowsLabel = names.featureLevel() < FeatureLevel.LEVEL_2 ? current.legacyLabel() : current.rowsLabel();
                 if (rowsLabel.equals(current.rowsLabel()) && !rowsLabel.equals(current.sourceLabel())) {
                     commitMarker(tableId, current.sourceLabel());
@@ -135,21 +164,15 @@ final class FilePusher {
             PushResult result = client.pushBatch(
                     new Push(database, table, rowsLabel, hashes.content().createBody(), addTableId(options, tableId)));
             current.prefixLabels().forEach(label -> pushedPrefixLabels.add(new TableLabel(tableId, label)));
+            if (result.loadedRowCount() == hashes.runs().recordCount()) {
+                pushedLastRecords.add(lastRecord);
+            }
             if (!isEmpty) {
-                Set<String> markers = new LinkedHashSet<>(
-                        LoadFile.deriveRunLabels(hashes.runs().marked()));
-                markers.add(current.pathLabel());
-                if (hashes.mainSuffixIndex() >= 0) {
-                    markers.add(current.suffixLabels().get(hashes.mainSuffixIndex()));
-                }
                 if (rowsLabel.equals(current.legacyLabel())) {
                     markers.add(current.rowsLabel());
                 }
-                if (names.featureLevel() < FeatureLevel.LEVEL_3) {
-                    markers.addAll(contentLabels);
-                }
                 // A filtered trailer is no row that a later file could repeat.
-                if (hashes.runs().recordCount() == 1 && result.loadedRowCount() > 0) {
+                if (hasOneRecord && result.loadedRowCount() > 0) {
                     markers.addAll(lastRecordLabels);
                 }
                 markers.removeAll(committed);
@@ -211,6 +234,7 @@ final class FilePusher {
                 throw failure;
             }
             return new TableLabels(
+                    "",
                     null,
                     inferFeatureLevel(),
                     List.of(),

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 
 /// Serves what `cinder load` asks about one table before it pushes a file. Thread-safe.
@@ -24,7 +25,8 @@ public final class DerivedLabelRoutes {
     private static final int MAX_LABEL_COUNT = 1_024;
 
     /// @param committedLabels those of the request that this table has committed, as opposed to another of its database
-    record LabelView(long tableId, int featureLevel, List<String> formerNames, List<String> committedLabels) {}
+    record LabelView(
+            String clusterId, long tableId, int featureLevel, List<String> formerNames, List<String> committedLabels) {}
 
     private final Loader loader;
 
@@ -60,10 +62,18 @@ public final class DerivedLabelRoutes {
         exchange.sendJson(
                 200,
                 new LabelView(
+                        readClusterId(),
                         table.id().value(),
                         catalog.featureLevel(),
                         table.definition().listFormerNames(),
                         committedLabels));
+    }
+
+    private String readClusterId() {
+        return Futures.awaitResult(Futures.callOnEventLoop(
+                loader.node().environment().scheduler(),
+                () -> CompletableFuture.completedFuture(String.valueOf(
+                        loader.node().coordinator().getPositionTracker().getClusterId()))));
     }
 
     private boolean isCommitted(TableDescriptor table, Label label) {

@@ -11,6 +11,7 @@ import io.cinder.client.CinderClient;
 import io.cinder.client.ClientConfig;
 import io.cinder.client.Push;
 import io.cinder.client.PushResult;
+import io.cinder.tests.harness.CommandOutput;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.support.RawRequest;
@@ -105,7 +106,35 @@ class FilePusherTest {
     void refusesAppendedCopyThatAnotherCommandLoadsConcurrently() throws IOException {
         var copy = new FutureTask<>(
                 () -> pushFile(cluster.getClient(), "items", "copy.csv", ROWS + "5,e\n6,f\n7,g\n8,h\n"));
-        pushThroughProxy((request, response) -> {
+        checkConcurrentCopyIsRefused(copy, ROWS);
+    }
+
+    @Test
+    void refusesPrependedCopyDuringTheLoadOfItsOnlyOriginalRow() throws IOException {
+        checkConcurrentCopyIsRefused(
+                new FutureTask<>(() -> pushFile(cluster.getClient(), "items", "copy.csv", ROWS)), "4,d\n");
+    }
+
+    @Test
+    void refusesFileOfOneRowAfterItsPrependedCopyInTheSameCommand() throws IOException {
+        var pusher = new FilePusher(cluster.getClient(), database, "items", false, _ -> {});
+        pusher.pushWithDerivedLabels(Files.writeString(directory.resolve("copy.csv"), ROWS), Map.of());
+        Path path = Files.writeString(directory.resolve("single.csv"), "4,d\n");
+
+        assertThatThrownBy(() -> pusher.pushWithDerivedLabels(path, Map.of()))
+                .hasMessageContaining("rows of a loaded file");
+    }
+
+    @Test
+    void lookupIdentifiesTheClusterForTheLocks() {
+        assertThat(cluster.getClient()
+                        .readTableLabels(database, "items", List.of())
+                        .clusterId())
+                .matches("[-0-9a-f]{36}");
+    }
+
+    private void checkConcurrentCopyIsRefused(FutureTask<PushResult> copy, String originalText) throws IOException {
+        pushThroughProxy(originalText, (request, response) -> {
             if (request.target().contains("source-")) {
                 Thread thread = Thread.ofPlatform().start(copy);
                 Waits.waitUntil(
@@ -119,13 +148,34 @@ class FilePusherTest {
         });
 
         assertThatThrownBy(copy::get).hasMessageContaining("rows of a loaded file");
-        assertThat(countRows("items")).isEqualTo("4");
+        assertThat(countRows("items"))
+                .isEqualTo(String.valueOf(originalText.lines().count()));
+    }
+
+    @Test
+    void doesNotBlockProcessWhoseFileSharesOnlyTheFirstLine() throws IOException {
+        Path path = Files.writeString(directory.resolve("other.csv"), "1,a\n7,x\n8,y\n9,z\n");
+        var command = new FutureTask<>(() -> CommandOutput.runCinder(
+                Map.of(),
+                "load",
+                "--dir=" + cluster.getLocalCluster().getDirectory(),
+                "--table=" + database + ".items",
+                path.toString()));
+        pushThroughProxy((request, response) -> {
+            if (request.target().contains("source-")) {
+                command.run();
+            }
+            return response;
+        });
+
+        assertThatCode(command::get).doesNotThrowAnyException();
+        assertThat(countRows("items")).isEqualTo("8");
     }
 
     @Test
     void refusesFileThatEndsWithTheOnlyLoadedRowOfAnother() throws IOException {
         CinderClient client = cluster.getClient();
-        new FilePusher(client, database, "items", false)
+        new FilePusher(client, database, "items", false, _ -> {})
                 .pushWithDerivedLabels(
                         Files.writeString(directory.resolve("trailer.csv"), "4,d\n"), Map.of("where", "id <> 4"));
         pushFile(client, "items", "items.csv", ROWS);
@@ -195,6 +245,11 @@ class FilePusherTest {
     /// Pushes [#ROWS] into `items` through a proxy, which sends the result of `interceptor` for each response.
     private PushResult pushThroughProxy(BiFunction<RawRequest, RawResponse, RawResponse> interceptor)
             throws IOException {
+        return pushThroughProxy(ROWS, interceptor);
+    }
+
+    private PushResult pushThroughProxy(String text, BiFunction<RawRequest, RawResponse, RawResponse> interceptor)
+            throws IOException {
         HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         proxy.createContext("/", exchange -> {
             try (exchange) {
@@ -208,7 +263,7 @@ class FilePusherTest {
         URI url = URI.create("http://127.0.0.1:" + proxy.getAddress().getPort());
         try (var client =
                 new CinderClient(cluster.getLocalCluster().getClientConfig().withNodeUrls(List.of(url)))) {
-            return pushFile(client, "items", "items.csv", ROWS);
+            return pushFile(client, "items", "items.csv", text);
         } finally {
             proxy.stop(0);
         }
@@ -224,7 +279,7 @@ class FilePusherTest {
     }
 
     private PushResult pushFile(CinderClient client, String table, String fileName, String text) throws IOException {
-        return new FilePusher(client, database, table, false)
+        return new FilePusher(client, database, table, false, _ -> {})
                 .pushWithDerivedLabels(Files.writeString(directory.resolve(fileName), text), Map.of());
     }
 
