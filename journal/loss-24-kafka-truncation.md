@@ -22,8 +22,15 @@ A third change uses three more facts.
 - A broker returns whole batches. If `DeleteRecords` has moved the log's start into a batch, the last loaded record is still in the response,
   and is compared. The earlier argument for LIMIT-3 had overlooked this.
 
+An independent test of that change, run by a model, paused a job on an intact log: the key's tombstone had expired, and
+`delete.retention.ms` was then raised. The key now stores the setting from the start of its reader, which costs one request, and the
+lower value counts (`KafkaEventLogTest.requiresNoSuccessorAfterTombstoneRetentionWasRaised`).
+
 **What remains, and why.**
 
+- *A false pause.* The setting is lowered, the last loaded key's tombstone expires before the job reads it, and the setting is restored.
+  Kafka keeps no history of settings, so that log looks like a rewritten one. The message names this cause. Without the check of the key,
+  records would be skipped silently, which is worse.
 - *The log starts at the position P, with a new batch* (LIMIT-3). Run A: the job loads up to P, a producer sends the batch B, and retention
   deletes all before it. Run B: the job loads up to P, the broker and its metadata are restored, a producer fills the log up to P and then
   sends B, and retention deletes all before it. The topic ID, the leader epochs and the start offset are equal, and the only segment has the

@@ -8,6 +8,9 @@ recurring_keys: compaction removes offsets 60 to 99. A later record has the last
                 records have one timestamp.
 
 Expected: the job pauses, or loads every new record. Needs the Python package confluent_kafka.
+
+restored_retention is the opposite error. The log is intact, but delete.retention.ms is lowered until the last loaded key's
+tombstone expires, and then restored, except in the control. Expected: the job continues.
 """
 
 import json
@@ -17,7 +20,7 @@ import time
 from collections.abc import Callable
 
 from confluent_kafka import Producer, TopicPartition
-from confluent_kafka.admin import AdminClient
+from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource
 
 from known_support import IS_CONTROL, create_cluster, run_cases
 from lib.bar import require, wait_until
@@ -70,6 +73,42 @@ def expired_batch() -> str:
     return require_pause_or_all_records(write_and_expire)
 
 
+def restored_retention() -> str:
+    with CompactingBroker("events", 1) as broker, create_cluster() as cluster:
+        client, settings = cluster.clients[0], {"bootstrap.servers": broker.address, "log_level": 0}
+        admin, producer = AdminClient(settings), Producer(settings)
+
+        def set_retention(retention_millis: int) -> None:
+            entry = ConfigEntry("delete.retention.ms", str(retention_millis), incremental_operation=AlterConfigOpType.SET)
+            resource = ConfigResource("topic", "events", incremental_configs=[entry])
+            admin.incremental_alter_configs([resource])[resource].result()
+            wait_until(lambda: admin.describe_configs([resource])[resource].result()[entry.name].value == entry.value, 30, "the setting")
+
+        def produce_and_check_expiry() -> bool:
+            broker.produce_keys([2], "later", int(time.time() * 1000))
+            return "1" not in broker._run_kcat(["-C", "-t", "events", "-o", "beginning", "-e", "-q", "-f", "%k "]).split()
+
+        def get_offset() -> int:
+            return json.loads(get_job(client, "events")["NextOffsets"]).get("0", 0)
+
+        client.execute_sql("CREATE TABLE events (id BIGINT, phase STRING)")
+        broker.produce_keys([1], "first")
+        create_job(client, broker, "events", "events")
+        wait_until(lambda: get_offset() == 1, 30, "offset 1")
+        client.execute_sql("PAUSE ROUTINE LOAD FOR events")
+        set_retention(100)
+        producer.produce("events", None, "1")
+        require(producer.flush(30) == 0, "setup: the tombstone was not delivered")
+        wait_until(produce_and_check_expiry, 60, "the expiry of the tombstone")
+        if not IS_CONTROL:
+            set_retention(86_400_000)
+        client.execute_sql("RESUME ROUTINE LOAD FOR events")
+        wait_until(lambda: get_job(client, "events")["State"] == "PAUSED" or get_offset() > 1, 30, "a pause or progress")
+        job = get_job(client, "events")
+        require(job["State"] != "PAUSED", f"the job paused on an intact log: {job['ReasonOfStateChanged']}")
+        return "the job continued"
+
+
 def require_pause_or_all_records(write_new_records: Callable[[CompactingBroker], int]) -> str:
     """write_new_records extends the restored log to offset 211, and returns the expected row count."""
     with CompactingBroker("events", 1) as broker, create_cluster() as cluster:
@@ -94,4 +133,4 @@ def require_pause_or_all_records(write_new_records: Callable[[CompactingBroker],
         return f"the job is {job['State']}: {job['ReasonOfStateChanged']}"
 
 
-run_cases([expired_batch, recurring_keys], None)
+run_cases([expired_batch, recurring_keys, restored_retention], None)

@@ -2,6 +2,8 @@ package io.cinder.load.kafka;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.load.routine.EventBatch;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -31,6 +34,7 @@ final class PartitionReader implements AutoCloseable {
     private final TopicAdmin admin;
     private final ConsumerMemory memory;
     private final ResumingConsumer consumer;
+    private final Supplier<Long> tombstoneRetentionMillis = Suppliers.memoize(this::readTombstoneRetentionMillis);
     private TopicOffsets position;
     private long batchCount;
     private @Nullable OffsetOutOfRangeException discontinuity;
@@ -46,7 +50,7 @@ final class PartitionReader implements AutoCloseable {
     EventBatch readBatch(TopicOffsets start, int maxBytes) throws ExecutionException, InterruptedException {
         checkState(start.equals(position), "start=%s is not the end of the previous batch, %s", start, position);
         EventBatch batch = new EventBatch(start);
-        batch.setReadTime(System.currentTimeMillis());
+        batch.setReadTime(System.currentTimeMillis(), tombstoneRetentionMillis.get());
         memory.startBatch(maxBytes);
         long deadlineNanos = System.nanoTime() + BATCH_INTERVAL.toNanos();
         while (discontinuity == null
@@ -89,6 +93,15 @@ final class PartitionReader implements AutoCloseable {
     public void close() {
         try (memory) {
             consumer.close();
+        }
+    }
+
+    private long readTombstoneRetentionMillis() {
+        try {
+            return admin.findTombstoneRetention().map(Duration::toMillis).orElse(Long.MAX_VALUE);
+        } catch (CinderException | UncheckedExecutionException _) {
+            // A job needs the topic's settings only once a loaded record is missing.
+            return Long.MAX_VALUE;
         }
     }
 

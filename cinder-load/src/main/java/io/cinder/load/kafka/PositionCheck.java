@@ -116,7 +116,7 @@ final class PositionCheck {
         if (windowEnd == Long.MAX_VALUE) {
             throw createError(
                     requireNonNull(position.lastRecord()).offset(),
-                    "no longer has the record that was loaded, and no later record has its key");
+                    "no longer has the record that was loaded, and no later record has its key. If delete.retention.ms was lowered temporarily, the log may be intact, and the job can continue at NextOffsets");
         }
     }
 
@@ -138,11 +138,13 @@ final class PositionCheck {
     }
 
     /// Returns the last loaded key if an intact log must still have it. Half of `tombstoneRetention` is a margin for
-    /// the clocks, and for the duration of a compaction and of this check.
+    /// the clocks, and for the duration of a compaction and of this check. A raised setting restores no tombstone.
     private ConsumedRange.@Nullable RecordKey findRetainedKey(Duration tombstoneRetention) {
         ConsumedRange range = position.consumedRange();
         ConsumedRange.RecordKey key = range == null ? null : range.lastKey();
-        return key != null && System.currentTimeMillis() - key.readEpochMillis() < tombstoneRetention.toMillis() / 2
+        return key != null
+                        && System.currentTimeMillis() - key.readEpochMillis()
+                                < Math.min(key.tombstoneRetentionMillis(), tombstoneRetention.toMillis()) / 2
                 ? key
                 : null;
     }

@@ -45,6 +45,7 @@ public final class EventBatch {
 
     private String outage = "";
     private long readEpochMillis;
+    private long tombstoneRetentionMillis;
     private int eventCount;
     private int advancedEventCount;
     private byte[] values = new byte[2 * InputChunk.PADDING_BYTES];
@@ -54,9 +55,10 @@ public final class EventBatch {
         this.start = start;
     }
 
-    /// Sets the time for [ConsumedRange.RecordKey], before records with keys are added.
-    public void setReadTime(long epochMillis) {
+    /// Sets the times for [ConsumedRange.RecordKey], before records with keys are added.
+    public void setReadTime(long epochMillis, long tombstoneRetentionMillis) {
         readEpochMillis = epochMillis;
+        this.tombstoneRetentionMillis = tombstoneRetentionMillis;
     }
 
     /// Appends a record, and consumes `value`.
@@ -96,7 +98,9 @@ public final class EventBatch {
                 lastRecords,
                 minTimestampMillis,
                 maxTimestampMillis,
-                keyChecksum == 0 ? null : new ConsumedRange.RecordKey(keyChecksum, readEpochMillis));
+                keyChecksum == 0
+                        ? null
+                        : new ConsumedRange.RecordKey(keyChecksum, readEpochMillis, tombstoneRetentionMillis));
         endPositions.put(partition, getEndPosition(partition).advanceTo(nextOffset, leaderEpoch, extension));
     }
 
@@ -164,7 +168,7 @@ public final class EventBatch {
             return this;
         }
         var slice = new EventBatch(sliceStart);
-        slice.setReadTime(readEpochMillis);
+        slice.setReadTime(readEpochMillis, tombstoneRetentionMillis);
         for (int index = firstEvent; index < endEvent; index++) {
             Event event = getEvent(index);
             slice.addEvent(event, getValue(index));

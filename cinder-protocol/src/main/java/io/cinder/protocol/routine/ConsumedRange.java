@@ -20,7 +20,8 @@ public record ConsumedRange(
         @Nullable RecordKey lastKey) {
     /// @param checksum the CRC32C of the key
     /// @param readEpochMillis when the record was still in the log, by the clock of the node that read it
-    public record RecordKey(int checksum, long readEpochMillis) {}
+    /// @param tombstoneRetentionMillis `delete.retention.ms` when its reader started; `Long.MAX_VALUE` if unknown
+    public record RecordKey(int checksum, long readEpochMillis, long tombstoneRetentionMillis) {}
 
     /// The records by which a range grows.
     ///

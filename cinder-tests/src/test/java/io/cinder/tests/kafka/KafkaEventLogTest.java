@@ -183,6 +183,29 @@ class KafkaEventLogTest {
         }
     }
 
+    /// An aborted transaction stands for the loaded record and its expired tombstone.
+    @Test
+    void requiresNoSuccessorAfterTombstoneRetentionWasRaised() throws Exception {
+        try (var loaded = new TopicReader(
+                        "low-retention", 1, Map.of("cleanup.policy", "compact", "delete.retention.ms", "0"));
+                var raised = new TopicReader("raised-retention", 1, Map.of("cleanup.policy", "compact"));
+                KafkaProducer<String, String> producer = broker.createProducer(Map.of());
+                KafkaProducer<String, String> aborting = broker.createProducer(Map.of("transactional.id", "raised"))) {
+            producer.send(new ProducerRecord<>(loaded.name, "deleted", "a")).get();
+            loaded.readUntil(1);
+            aborting.initTransactions();
+            aborting.beginTransaction();
+            aborting.send(new ProducerRecord<>(raised.name, "deleted", "a")).get();
+            aborting.abortTransaction();
+            producer.send(new ProducerRecord<>(raised.name, "other", "b")).get();
+
+            raised.restartReader(raised.position.withPositions(loaded.position.positions()));
+            raised.readUntil(3);
+
+            assertThat(raised.position.getOffsets()).containsEntry(0, 3L);
+        }
+    }
+
     @Test
     void comparesDeletedRecordInTheFirstBatchOfTheLog() throws Exception {
         try (var loaded = new TopicReader("before-deletion");
