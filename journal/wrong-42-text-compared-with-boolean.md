@@ -12,3 +12,7 @@ query, a join or a `DELETE`.
 **Test.** `RowMappingTest.comparesAFieldWithABooleanAsANumber` and `ValueSemanticsTest.returnsValue`.
 
 **Cost.** Before feature level 3, the node that received a query evaluates such a comparison, and a `DELETE` with one is refused.
+
+**Regression.** An independent test of the query fixes, run by a model, found that `text IN (SELECT boolean)` and correlated
+subqueries failed for `true`. `ComparisonKeys` made the BOOLEAN a DOUBLE key, so the join cast the text to DOUBLE. The key now stays
+a BOOLEAN. Test: `ValueSemanticsTest.returnsValue`.

@@ -34,6 +34,11 @@ class ValueSemanticsTest {
             id FROM t WHERE (id = 65) = IF(id > 0, 'true', 'false'); 65
             code = TRUE, code > TRUE, '2' = TRUE, 'TRUE' = TRUE, '0.0' = FALSE FROM t WHERE id = 65; false|true|false|true|true
             COUNT(*) FROM t WHERE (id = 65) IN (SELECT code FROM t); 0
+            id FROM t WHERE IF(id = 65, 'true', '2') IN (SELECT id > 0 FROM t); 65
+            id FROM t WHERE IF(id = 65, 'false', 'true') NOT IN (SELECT id > 0 FROM t); 65
+            id FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE (b.id > 0) = IF(a.id = 65, 'true', '2')); 65
+            (SELECT MAX(id) FROM t b WHERE (b.id = 65) = IF(a.id = 65, 'true', '2')) FROM t a WHERE id = 65; 65
+            'true' IN (SELECT id > 0 FROM t), '2' IN (SELECT id > 0 FROM t); true|false
             COUNT(*) FROM t a JOIN t b ON a.code = (b.id = 65); 0
             id FROM t WHERE code > id; 3000000000000000101
             id FROM t WHERE code IN (3000000000000000101, 65); 65

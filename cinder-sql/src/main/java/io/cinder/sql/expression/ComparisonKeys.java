@@ -23,6 +23,10 @@ public final class ComparisonKeys {
                 && !otherType.equals(DataType.BOOLEAN)) {
             return parseExactNumber(binder, resolved, otherType.scale());
         }
+        if (resolved.type().equals(DataType.BOOLEAN) && TypeRules.isString(otherType)) {
+            // Only a comparison with a BOOLEAN key accepts the text `true`.
+            return resolved;
+        }
         var other = new Expression.Reference(-1, otherType);
         var equality = (Expression.Call) binder.bindCall("=", other, resolved);
         return equality.arguments().stream()
