@@ -28,3 +28,12 @@ without it, only to be compared with its label. Test: `InsertTest.checksTheFloat
 **Second find.** An independent test of sessions, run by a model, stored 1152921504606847000 for PyMySQL's float `2.0**60`. A bare
 literal stays text, which `InexactValues` did not check. It now refuses one that has an exponent, more than 15 digits and a magnitude
 of at least `1e15`. A smaller one keeps its digits as written, as before.
+
+**Third find.** An independent test of the query fixes, run by a model, stored changed digits for `(id - large) * 1000` and
+`CAST(large AS BIGINT) / 10`, because the guard stopped at products and quotients. It refused the correct `LEAST(large + 1, 100)`,
+`CAST(large AS BIGINT) DIV 1000000000` and `CAST(POW(2, 53) AS BIGINT)`, and also both remedies of its message. The guard now follows
+every arithmetic operand with the error that a later rounding hides (`Tolerances`), skips the unselected operands of an extremum,
+and accepts a cast of an integer below 2^53. The message names a cast through `CHAR`, which loads no longer remove.
+
+Its cost: a sum or cast of a large DOUBLE is now also refused inside a product or an unrounded quotient. A rounded quotient with a
+variable divisor, and the argument of a function such as `SQRT`, count as floating-point computations, whose result alone is checked.

@@ -92,7 +92,7 @@ final class ConversionPlanner {
         if (call.function().equals(BooleanText.TO_NUMBER)) {
             return convertValue(LoadFunctions.READ_BOOLEAN_OPERAND, first, call.type(), ANY_NUMBER);
         }
-        if (Coercions.isCast(call) && !(first instanceof Constant) && isText(first)) {
+        if (Coercions.isCast(call) && !(first instanceof Constant) && isText(first) && !readsPrintedDigits(call)) {
             // A cast can round, so it is no sign of the unit.
             DataType firstCheckedType = TypeRules.isUnbounded(call.type()) ? checkedType : ANY_NUMBER;
             return Coercions.castExpression(
@@ -117,6 +117,14 @@ final class ConversionPlanner {
             return new Call(function, arguments, call.type());
         }
         return new Call(call.function(), arguments, call.type());
+    }
+
+    /// Returns whether `cast` converts the text of a floating-point number to a number, which accepts its digits.
+    private static boolean readsPrintedDigits(Call cast) {
+        return isNumber(cast.type())
+                && cast.arguments().getFirst() instanceof Call text
+                && Coercions.isCast(text)
+                && TypeRules.isFloatingPoint(text.arguments().getFirst().type());
     }
 
     /// @param function [LoadFunctions#READ], [LoadFunctions#READ_BOOLEAN_OPERAND] or [LoadFunctions#STORE]
@@ -158,7 +166,7 @@ final class ConversionPlanner {
             return Coercions.castExpression(value, type);
         }
         Expression guarded = function.equals(LoadFunctions.STORE) && DoubleGuard.isExactNumber(type)
-                ? DoubleGuard.guardOperands(value)
+                ? DoubleGuard.guardOperands(value, /* tolerance= */ 0)
                 : value;
         return LoadFunctions.createConversion(function, guarded, type, findOrigin(value), checkedType);
     }

@@ -18,6 +18,7 @@ import io.cinder.sql.expression.DoubleGuard;
 import io.cinder.sql.expression.Evaluator;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.StringLimit;
+import io.cinder.sql.expression.Tolerances;
 import io.cinder.sql.expression.TypeRules;
 import io.cinder.sql.expression.Vectors;
 import java.util.Optional;
@@ -58,7 +59,10 @@ record LoadKernels(FieldConverter converter, StringLimit stringLimit) {
             case LoadFunctions.LEAST -> arguments -> selectExtremum(arguments, -1);
             case LoadFunctions.GREATEST -> arguments -> selectExtremum(arguments, 1);
             case DoubleGuard.CHECK_DIGITS ->
-                arguments -> checkDigits(arguments, call.arguments().getLast().equals(Expression.Constant.TRUE));
+                arguments -> checkDigits(
+                        arguments,
+                        call.arguments().get(1).equals(Expression.Constant.TRUE),
+                        Tolerances.findConstant(call.arguments().getLast()).orElseThrow());
             default -> null;
         };
         return Optional.ofNullable(kernel);
@@ -180,10 +184,11 @@ record LoadKernels(FieldConverter converter, StringLimit stringLimit) {
                         first, value -> converter.compareValues(value, second, acceptsNumbers, acceptsTimes));
     }
 
-    private static ColumnVector checkDigits(ColumnBatch arguments, boolean acceptsRoundNumbers) {
+    private static ColumnVector checkDigits(ColumnBatch arguments, boolean acceptsRoundNumbers, double tolerance) {
         ColumnVector values = arguments.getVector(0);
         for (int row = 0; row < arguments.getRowCount(); row++) {
-            if (values.getObject(row) instanceof Number value && DoubleGuard.isInexact(value, acceptsRoundNumbers)) {
+            if (values.getObject(row) instanceof Number value
+                    && DoubleGuard.isInexact(value, acceptsRoundNumbers, tolerance)) {
                 throw new InvalidRowException(value, ExactDoubles.INEXACT_DOUBLE_CAUSE);
             }
         }

@@ -310,6 +310,10 @@ class RowMappingTest {
             12157665459056928802,0 | id = x - power(3, 40)              |
             1234567890123456789,10 | id = x % cast(y AS DOUBLE)         |
             60,0                   | id = cast(power(2, x) AS BIGINT)   |
+            12157665459056928802,0 | id = (x - power(3, 40)) * 1000     |
+            60,0                   | id = least(power(2, x) + 1, 100)   | 100
+            60,0                   | id = cast(power(2, x) AS BIGINT) div 1000000000 | 1152921504
+            60,0                   | id = cast(cast(power(2, x) AS CHAR) AS DECIMAL(38, 0)) | 1152921504606847000
             1234567890123456789,18 | id = round(x / power(10, y))       | 1
             """)
     void storesTheExactIntegerOrRejectsItsRow(String fields, String assignment, @Nullable String expected) {

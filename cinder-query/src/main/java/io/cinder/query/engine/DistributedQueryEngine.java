@@ -286,16 +286,16 @@ public final class DistributedQueryEngine implements QueryEngine {
         boolean isExact =
                 session.storesResult() && (resolved.tables().isEmpty() || featureLevel >= FeatureLevel.LEVEL_2);
         List<Integer> columnIds = plan.root().getColumnIds();
+        ScalarTranslator translator =
+                ScalarTranslator.of(binder, resolved.query().constants(), deadline::checkActive);
         Relation guarded = ExactColumns.addGuards(
+                translator,
                 plan.root(),
                 IntStream.range(0, columnIds.size())
                         .filter(session.exactColumnIndexes()::contains)
                         .mapToObj(columnIds::get)
                         .collect(Collectors.toSet()));
-        PlanNode translated = new PhysicalPlanner(
-                        ScalarTranslator.of(binder, resolved.query().constants(), deadline::checkActive),
-                        resolved.tables(),
-                        featureLevel)
+        PlanNode translated = new PhysicalPlanner(translator, resolved.tables(), featureLevel)
                 .translateNode(guarded, isExact ? Set.copyOf(columnIds) : Set.of());
         ToIntFunction<PlanNode.Gather> countTablets =
                 gather -> selectTablets.apply(gather).size();

@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.ExactDoubles;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /// Checks the floating-point operands whose last integer digits reach an exact column. A check of the result alone
 /// misses `id - estimate`, which is small although both operands were rounded.
 public final class DoubleGuard {
-    /// Returns its first argument, or fails if [#isInexact] is true for both arguments.
+    /// Returns its first argument, or fails if [#isInexact] is true for its arguments.
     public static final String CHECK_DIGITS = "$check_digits" + ChangedFunctions.CORRECTED_SUFFIX;
 
     /// The calls of a logical plan that stand for [#guardOperands] and [#guardAddend].
@@ -21,9 +22,11 @@ public final class DoubleGuard {
 
     private static final Set<String> ADDITIVE_FUNCTIONS = Set.of("+", "-", "%", "mod");
 
-    /// The functions whose result has the digits of their operands. A product or quotient has only the leading ones.
-    private static final Set<String> PRESERVING_FUNCTIONS = Set.of(
-            "div", "abs", "round", "truncate", "floor", "ceil", "ceiling", "least", "greatest", "case", "coalesce");
+    /// An operand of `LEAST` or `GREATEST` that is this far from the result is not selected with any last digits.
+    private static final double MIN_UNSELECTED_DISTANCE = 1e14;
+
+    private static final double DOUBLE_RELATIVE_ERROR = 1e-15;
+    private static final double FLOAT_RELATIVE_ERROR = 1e-6;
 
     private DoubleGuard() {}
 
@@ -32,39 +35,69 @@ public final class DoubleGuard {
         return TypeRules.isExact(type) && !type.equals(DataType.BOOLEAN);
     }
 
-    public static boolean preservesDigits(String function) {
-        return ADDITIVE_FUNCTIONS.contains(function) || PRESERVING_FUNCTIONS.contains(function);
-    }
-
     /// @param isCast whether `value` is converted, so that a number with few significant digits, such as 1e18, passes
-    public static boolean isInexact(@Nullable Object value, boolean isCast) {
+    /// @param tolerance see [Tolerances]
+    public static boolean isInexact(@Nullable Object value, boolean isCast, double tolerance) {
         return switch (value) {
             case Double number ->
-                isCast ? ExactDoubles.hasUncertainIntegerDigits(number) : ExactDoubles.isLarge(number);
-            case Float number -> ExactDoubles.hasShortenedIntegerDigits(number);
+                Math.abs(number) * DOUBLE_RELATIVE_ERROR >= tolerance
+                        && (isCast
+                                ? ExactDoubles.hasUncertainIntegerDigits(number) && !ExactDoubles.isSafeInteger(number)
+                                : ExactDoubles.isLarge(number));
+            case Float number ->
+                Math.abs(number) * FLOAT_RELATIVE_ERROR >= tolerance && ExactDoubles.hasShortenedIntegerDigits(number);
             case null, default -> false;
         };
     }
 
-    public static Expression guardOperands(Expression expression) {
-        if (!(expression instanceof Expression.Call call) || !isNumber(call.type())) {
+    /// @param tolerance that of `expression`, see [Tolerances]
+    public static Expression guardOperands(Expression expression, double tolerance) {
+        if (!(expression instanceof Expression.Call call) || !isNumber(call.type()) || Double.isInfinite(tolerance)) {
             return expression;
         }
-        boolean isExactProduct = call.function().equals("*") && !TypeRules.isFloatingPoint(call.type());
-        if (!isCast(call) && !isExactProduct && !preservesDigits(call.function())) {
-            return expression;
+        List<Expression> operands = new ArrayList<>();
+        for (int index = 0; index < call.arguments().size(); index++) {
+            Expression operand = call.arguments().get(index);
+            double operandTolerance = deriveTolerance(call, index, tolerance);
+            Expression guarded = guardOperands(operand, operandTolerance);
+            operands.add(
+                    checksOperands(call)
+                            ? addCheck(guarded, isCast(call), operandTolerance)
+                            : skipChecksIfUnselected(call, operand, guarded));
         }
-        List<Expression> operands = call.arguments().stream()
-                .map(DoubleGuard::guardOperands)
-                .map(operand -> checksOperands(call) ? addCheck(operand, isCast(call)) : operand)
-                .toList();
-        return new Expression.Call(call.function(), operands, call.type());
+        return new Expression.Call(call.function(), List.copyOf(operands), call.type());
+    }
+
+    private static double deriveTolerance(Expression.Call call, int index, double tolerance) {
+        List<Expression> operands = call.arguments();
+        return isCast(call)
+                ? Tolerances.deriveForCast(call.type(), tolerance)
+                : Tolerances.deriveForOperand(
+                        call.function(),
+                        index,
+                        operands.size(),
+                        other -> Tolerances.findConstant(operands.get(other)),
+                        tolerance);
+    }
+
+    /// Returns `guarded`, but `operand` for the rows in which `call` is an extremum that does not select it.
+    private static Expression skipChecksIfUnselected(Expression.Call call, Expression operand, Expression guarded) {
+        boolean isLeast = call.function().equals("least");
+        if (!(isLeast || call.function().equals("greatest")) || guarded.equals(operand)) {
+            return guarded;
+        }
+        Expression lower = Coercions.castExpression(isLeast ? call : operand, DataType.DOUBLE);
+        Expression upper = Coercions.castExpression(isLeast ? operand : call, DataType.DOUBLE);
+        var bound = new Expression.Call(
+                "+", List.of(lower, Expression.Constant.of(MIN_UNSELECTED_DISTANCE)), DataType.DOUBLE);
+        var isUnselected = new Expression.Call(">", List.of(upper, bound), DataType.BOOLEAN);
+        return new Expression.Call("case", List.of(isUnselected, operand, guarded), operand.type());
     }
 
     /// Like [#guardOperands], for the argument of `SUM`.
-    static Expression guardAddend(Expression addend) {
-        Expression guarded = guardOperands(addend);
-        return addend.type().equals(DataType.DOUBLE) ? addCheck(guarded, false) : guarded;
+    static Expression guardAddend(Expression addend, double tolerance) {
+        Expression guarded = guardOperands(addend, tolerance);
+        return addend.type().equals(DataType.DOUBLE) ? addCheck(guarded, false, tolerance) : guarded;
     }
 
     /// Returns whether a constant operand fails its check, which a folded `call` would no longer get.
@@ -73,15 +106,21 @@ public final class DoubleGuard {
                 && call.arguments().stream()
                         .anyMatch(operand -> operand instanceof Expression.Constant constant
                                 && TypeRules.isFloatingPoint(constant.type())
-                                && isInexact(constant.getValue(), isCast(call)));
+                                && isInexactConstant(constant.getValue(), isCast(call)));
+    }
+
+    /// A constant power of two means itself, whereas a column's 2^53 can be a rounded 2^53 + 1.
+    private static boolean isInexactConstant(@Nullable Object value, boolean isCast) {
+        return isInexact(value, isCast, 0)
+                && !(isCast && value instanceof Double number && ExactDoubles.isUnshortenedPowerOfTwo(number));
     }
 
     static void registerFunctions(FunctionLibrary.Registry registry) {
         registry.addFunction(
                 CHECK_DIGITS,
                 new ScalarFunction(
-                        2,
-                        2,
+                        3,
+                        3,
                         Expression::getTypes,
                         arguments -> arguments.getFirst().type(),
                         () -> DoubleGuard::checkDigits));
@@ -89,16 +128,19 @@ public final class DoubleGuard {
 
     private static Object checkDigits(Arguments row) {
         Object value = row.values()[0];
-        if (isInexact(value, (Boolean) row.values()[1])) {
+        if (isInexact(value, (Boolean) row.values()[1], row.getDouble(2))) {
             throw new CinderException(
                     ErrorCode.INVALID_ROW, "value=%s: %s".formatted(value, ExactDoubles.INEXACT_DOUBLE_CAUSE));
         }
         return value;
     }
 
-    private static Expression addCheck(Expression operand, boolean isCast) {
-        return TypeRules.isFloatingPoint(operand.type())
-                ? new Expression.Call(CHECK_DIGITS, List.of(operand, Expression.Constant.of(isCast)), operand.type())
+    private static Expression addCheck(Expression operand, boolean isCast, double tolerance) {
+        return TypeRules.isFloatingPoint(operand.type()) && Double.isFinite(tolerance)
+                ? new Expression.Call(
+                        CHECK_DIGITS,
+                        List.of(operand, Expression.Constant.of(isCast), Expression.Constant.of(tolerance)),
+                        operand.type())
                 : operand;
     }
 
@@ -120,7 +162,7 @@ public final class DoubleGuard {
         return call.function().equals("cast");
     }
 
-    private static boolean isNumber(DataType type) {
+    static boolean isNumber(DataType type) {
         return TypeRules.isNumeric(type) && !type.equals(DataType.BOOLEAN);
     }
 }

@@ -97,8 +97,14 @@ public record ExpressionBinder(ZoneId timeZone, Instant currentTime, Mode mode) 
             case "concat_ws" -> bindSeparatedConcatenation(call.checkArgumentCount(2, Integer.MAX_VALUE));
             case "least", "greatest" -> bindFunction(call.function(), coerceTimes(arguments));
             case LIMIT_LENGTH -> bindFunction(mode == Mode.QUERY ? "left" : StringFunctions.CHECK_LENGTH, arguments);
-            case DoubleGuard.GUARD_OPERANDS -> DoubleGuard.guardOperands(call.getArgument(0, 1));
-            case DoubleGuard.GUARD_ADDEND -> DoubleGuard.guardAddend(call.getArgument(0, 1));
+            case DoubleGuard.GUARD_OPERANDS ->
+                DoubleGuard.guardOperands(
+                        call.getArgument(0, 2),
+                        Tolerances.findConstant(arguments.getLast()).orElseThrow());
+            case DoubleGuard.GUARD_ADDEND ->
+                DoubleGuard.guardAddend(
+                        call.getArgument(0, 2),
+                        Tolerances.findConstant(arguments.getLast()).orElseThrow());
             case "regexp_like" -> bindRegexp(call.function(), call.checkArgumentCount(2, 2));
             case "regexp_replace" -> bindRegexp(call.function(), call.checkArgumentCount(3, 3));
             default -> bindDateForm(call);

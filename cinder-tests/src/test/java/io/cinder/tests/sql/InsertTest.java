@@ -99,6 +99,25 @@ class InsertTest {
             SELECT CAST(total AS BIGINT), 0 FROM source                                 | too few digits
             SELECT CAST(large AS DECIMAL(30,0)) * 2, 0 FROM source                      | too few digits
             SELECT id - large, 0 FROM source                                            | too few digits
+            SELECT CAST(large AS BIGINT) / 10, 0 FROM source                            | too few digits
+            SELECT MAX(CAST(large AS BIGINT)) * 2, 0 FROM source                        | too few digits
+            SELECT (id - large) * 1000, 0 FROM source                                   | too few digits
+            SELECT (id - large) / 1000, 0 FROM source                                   | too few digits
+            SELECT ROUND(MAX(id - large) / 10), 0 FROM source                           | too few digits
+            SELECT CAST(large AS BIGINT) DIV 10, 0 FROM source                          | too few digits
+            SELECT LEAST(id - large, 100), 0 FROM source                                | too few digits
+            SELECT GREATEST(CAST(large AS BIGINT), 100), 0 FROM source                  | too few digits
+            SELECT LEAST(large + 1, 100), 0 FROM source                                 | 100
+            SELECT GREATEST(CAST(-large AS BIGINT), 100), 0 FROM source                 | 100
+            SELECT CAST(large AS BIGINT) DIV 1000000000, 0 FROM source                  | 1152921504
+            SELECT MAX(CAST(large AS BIGINT)) DIV 1000000000, 0 FROM source             | 1152921504
+            SELECT ROUND(SUM(large) / POWER(10, 9)), 0 FROM source                      | 1152921505
+            SELECT ROUND(1e-9 * (large + 1)), 0 FROM source                             | 1152921505
+            SELECT ROUND(100 * (large + large) / large), 0 FROM source                  | 200
+            SELECT CAST(POWER(2, 53) AS BIGINT), 0 FROM source                          | 9007199254740992
+            SELECT CAST(large / 256 AS BIGINT), 0 FROM source                           | 4503599627370496
+            SELECT CAST(CAST(large AS CHAR) AS DECIMAL(38, 0)), 0 FROM source           | 1152921504606847000
+            SELECT CAST(CAST(SUM(large) AS CHAR) AS BIGINT), 0 FROM source              | 1152921504606847000
             SELECT large DIV 1, 0 FROM source                                           | too few digits
             SELECT DISTINCT id - large, 0 FROM source                                   | too few digits
             SELECT MAX(id - large), 0 FROM source                                       | too few digits
