@@ -20,3 +20,13 @@ their hashes: partial aggregates differ between two runs. Requesting slices that
 
 **Remains.** If the disk of the query's own node is also nearly full, stalled or failing, the rows are streamed as before. If
 it fails while a finished file is read, the query fails. `known_streaming.py` shows the first case.
+
+**Regressions**, found by an independent test of the query fixes, run by a model:
+
+- `ADMIN PURGE TABLE` succeeded while the file of an unread result held deleted rows, because the replica had released its
+  snapshot. The pass that releases files now also waits for its node's earlier scans of the table (`ResultFileTracker`), and such a
+  file is closed at the query's timeout. A first attempt kept the replica's snapshot open, which a restart of that replica would
+  end. Tests: `PurgeInTransitTest.waitsForTemporaryFilesOfQueries` and two in `ScanFaultTest`.
+- `UNION ALL ... LIMIT 1` wrote 489 MB. `LimitPushdown` copies a limit below unions, projections and the preserved input of a left
+  or right join. Below an inner or full join or a filter on the query's node, the cost above remains. Test:
+  `ScanFaultTest.appliesLimitOnReplicas`.

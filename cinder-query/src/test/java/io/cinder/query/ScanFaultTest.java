@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +150,51 @@ class ScanFaultTest {
         assertThat(cluster.tables.getOpenSnapshotCount())
                 .as("the snapshot of the killed node itself")
                 .isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void closesTemporaryFilesOfUnreadResultAtTimeout() {
+        SimulatedQueryCluster cluster = createCluster(1, 1 << 24, STREAMING);
+        QuerySession session = SimulatedQueryCluster.createSession(null);
+        cluster.engine.executeQuery("SELECT id FROM t", List.of(), session).readBatch();
+        LongSupplier countScans = cluster.engine.getScanRouter().trackSpoolingScans(_ -> true);
+        assertThat(countScans.getAsLong()).isEqualTo(1);
+        cluster.simulation.runFor(session.timeout().plusSeconds(1));
+        assertThat(countScans.getAsLong()).isZero();
+    }
+
+    @Test
+    void reportsTemporaryFilesToPurgeUntilResultIsClosed() {
+        SimulatedQueryCluster cluster = createCluster(1, 1 << 24, STREAMING);
+        LongSupplier countScans;
+        try (QueryResult result =
+                cluster.engine.executeQuery("SELECT id FROM t", List.of(), SimulatedQueryCluster.createSession(null))) {
+            result.readBatch();
+            cluster.simulation.runFor(Duration.ofMinutes(10));
+            countScans = cluster.engine.getScanRouter().trackSpoolingScans(_ -> true);
+            assertThat(cluster.tables.getOpenSnapshotCount()).isZero();
+            assertThat(countScans.getAsLong()).isEqualTo(1);
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(countScans.getAsLong()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM t UNION ALL SELECT id FROM t",
+                "SELECT id + 1 FROM (SELECT id FROM t UNION ALL (SELECT id FROM t LIMIT 900)) u",
+                "SELECT id FROM (SELECT id FROM t UNION ALL SELECT id FROM t) u LEFT JOIN (SELECT 7 n) v ON id = n",
+                "SELECT id FROM (SELECT 7 n) v RIGHT JOIN (SELECT id FROM t LIMIT 900) u ON id = n"
+            })
+    void appliesLimitOnReplicas(String query) {
+        SimulatedQueryCluster cluster = createCluster(1, 1 << 24, STREAMING);
+        String sql = query + " LIMIT 3 OFFSET 2";
+
+        assertThat(cluster.queryRows(sql)).hasSize(3).doesNotHaveDuplicates();
+        assertThat(String.join("\n", cluster.queryRows("EXPLAIN " + sql)))
+                .contains("Gather")
+                .doesNotContainPattern("Gather.*\\n(?!.*Limit start=0 end=5\\b)");
     }
 
     @Test

@@ -36,7 +36,7 @@ final class SimulatedQueryCluster {
     final Simulation simulation;
     final List<SimulatedProcess> processes;
     final InMemoryTables tables;
-    final QueryEngine engine;
+    final DistributedQueryEngine engine;
     private final List<PrometheusRegistry> registries = new ArrayList<>();
     private boolean isSimulating;
     private long nanosPerClockRead;
@@ -143,7 +143,7 @@ final class SimulatedQueryCluster {
                 .sum();
     }
 
-    private QueryEngine createEngine(SimulatedProcess process, QueryConfig config, int clusterEpoch) {
+    private DistributedQueryEngine createEngine(SimulatedProcess process, QueryConfig config, int clusterEpoch) {
         Environment simulated = process.getEnvironment();
         var environment = new Environment(
                 new SteppingScheduler(simulated.scheduler()),

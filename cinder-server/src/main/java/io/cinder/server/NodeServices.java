@@ -38,7 +38,7 @@ public record NodeServices(
         var loader = new Loader(context, config.load(), registry);
         var pushes = new PushService(loader, registry);
         var engine = new DistributedQueryEngine(context, storage.getReplicaReader(), config.query(), registry);
-        storage.servePurges(engine.getRemovedRowFinder());
+        storage.servePurges(engine.getRemovedRowFinder(), engine.getResultFileTracker());
         CompletableFuture<CinderException> termination = storage.getTermination()
                 .applyToEither(context.coordinator().getPositionTracker().getRefusal(), cause -> cause);
         Futures.addCallback(termination, context.environment().scheduler(), onTermination, onTermination);

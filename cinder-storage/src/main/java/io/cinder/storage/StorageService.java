@@ -26,6 +26,7 @@ import io.cinder.storage.publish.PublishSubscriber;
 import io.cinder.storage.purge.PurgeService;
 import io.cinder.storage.purge.RemovedRowFinder;
 import io.cinder.storage.purge.ReplicaEraser;
+import io.cinder.storage.purge.ResultFileTracker;
 import io.cinder.storage.repair.MergeExchange;
 import io.cinder.storage.repair.PeerClient;
 import io.cinder.storage.repair.PendingSegmentFetcher;
@@ -143,7 +144,7 @@ public final class StorageService {
     }
 
     /// Starts to serve purges. Storage cannot evaluate the conditions of deletes by itself.
-    public void servePurges(RemovedRowFinder finder) {
+    public void servePurges(RemovedRowFinder finder, ResultFileTracker resultFiles) {
         var eraser = new ReplicaEraser(
                 context.environment().memory().getPool(MemoryShare.COMPACTION), segments, replicas, verifier, finder);
         lifecycle.registerHandler(
@@ -154,7 +155,8 @@ public final class StorageService {
                         pending,
                         checkpointer,
                         subscriber::getAppliedIndex,
-                        eraser)::pollPass);
+                        eraser,
+                        resultFiles)::pollPass);
     }
 
     public PieceMerger getPieceMerger() {

@@ -21,9 +21,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,11 +42,14 @@ class PurgeInTransitTest {
     @BeforeEach
     void removeAllRowsInPurges() {
         for (int nodeIndex : ALL_NODES) {
-            cluster.getService(nodeIndex).servePurges((segment, _, _) -> {
-                var rows = new BitSet();
-                rows.set(0, (int) segment.getRowCount());
-                return rows.isEmpty() ? Map.of() : Map.of(0, rows);
-            });
+            cluster.getService(nodeIndex)
+                    .servePurges(
+                            (segment, _, _) -> {
+                                var rows = new BitSet();
+                                rows.set(0, (int) segment.getRowCount());
+                                return rows.isEmpty() ? Map.of() : Map.of(0, rows);
+                            },
+                            _ -> () -> 0);
         }
     }
 
@@ -123,10 +128,13 @@ class PurgeInTransitTest {
         var activityCheck = new AtomicReference<Runnable>();
         cluster.getNode(0).kill();
         cluster.restartNode(0);
-        cluster.getService(0).servePurges((_, _, checkActive) -> {
-            activityCheck.set(checkActive);
-            return Map.of();
-        });
+        cluster.getService(0)
+                .servePurges(
+                        (_, _, checkActive) -> {
+                            activityCheck.set(checkActive);
+                            return Map.of();
+                        },
+                        _ -> () -> 0);
         PollPurgePass request = createPass(1);
         for (int pollCount = 0; pollCount < 10; pollCount++) {
             simulation.runFor(Duration.ofSeconds(10));
@@ -137,6 +145,29 @@ class PurgeInTransitTest {
         simulation.runFor(Duration.ofMinutes(1));
 
         assertThatThrownBy(activityCheck.get()::run).hasMessageContaining("not polled");
+    }
+
+    @Test
+    void waitsForTemporaryFilesOfQueries() {
+        cluster.runLoads(1, 10, ALL_NODES);
+        var scanCount = new AtomicLong(1);
+        cluster.getNode(0).kill();
+        cluster.restartNode(0);
+        cluster.getService(0).servePurges((_, _, _) -> Map.of(), _ -> scanCount::get);
+        var request = new PollPurgePass(1, createPass(1).scope(), true, false, 0);
+        assertThat(pollRepeatedly(request)).contains("temporary files");
+
+        scanCount.set(0);
+
+        assertThat(pollRepeatedly(request)).isNull();
+    }
+
+    private @Nullable String pollRepeatedly(PollPurgePass request) {
+        for (int pollCount = 0; pollCount < 60; pollCount++) {
+            simulation.runFor(Duration.ofSeconds(1));
+            cluster.callNode(0, request);
+        }
+        return cluster.callNode(0, request).remainingWork();
     }
 
     private void delayFramesBetweenNodes(Predicate<Frame> filter) {
@@ -155,7 +186,7 @@ class PurgeInTransitTest {
         cluster.getNode(0).kill();
         cluster.getNode(0).getDisk().restoreSnapshot(snapshot);
         cluster.restartNode(0);
-        cluster.getService(0).servePurges((_, _, _) -> Map.of());
+        cluster.getService(0).servePurges((_, _, _) -> Map.of(), _ -> () -> 0);
         simulation.runFor(Duration.ofSeconds(1));
     }
 

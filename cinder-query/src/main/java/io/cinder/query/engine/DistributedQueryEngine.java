@@ -31,6 +31,7 @@ import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.OperatorFactory;
 import io.cinder.query.plan.JoinDistributor;
 import io.cinder.query.plan.JoinOptimizer;
+import io.cinder.query.plan.LimitPushdown;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.plan.RowEstimator;
 import io.cinder.query.plan.TopGroupsPlanner;
@@ -52,6 +53,7 @@ import io.cinder.sql.planner.ScalarTranslator;
 import io.cinder.sql.planner.SourceTable;
 import io.cinder.sql.statement.TokenCursor;
 import io.cinder.storage.purge.RemovedRowFinder;
+import io.cinder.storage.purge.ResultFileTracker;
 import io.cinder.storage.replica.ReplicaReader;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -148,6 +150,12 @@ public final class DistributedQueryEngine implements QueryEngine {
     /// Returns the usage of each scan that runs on this node. Call this on the event loop.
     public List<QueryUsage> listScanUsage() {
         return scans.listUsage();
+    }
+
+    /// A purge also covers dropped tables, whose IDs its passes do not state.
+    public ResultFileTracker getResultFileTracker() {
+        return purgedId -> router.trackSpoolingScans(tableId -> tableId.equals(purgedId)
+                || metadata.getCachedCatalog().findTable(tableId).isEmpty());
     }
 
     public RemovedRowFinder getRemovedRowFinder() {
@@ -302,11 +310,12 @@ public final class DistributedQueryEngine implements QueryEngine {
         ToIntFunction<PlanNode.Gather> countNodes = gather -> countNodes(selectTablets.apply(gather));
         var estimator = new RowEstimator(resolved.tables());
         PlanNode ordered = new JoinOptimizer(binder, estimator, deadline::checkActive).optimizePlan(translated);
-        return featureLevel < FeatureLevel.LEVEL_2
+        PlanNode distributed = featureLevel < FeatureLevel.LEVEL_2
                 ? ordered
                 : new TopGroupsPlanner(countNodes)
                         .addTopGroups(new JoinDistributor(estimator, countNodes, countTablets, broadcastsGroups)
                                 .distributeJoins(ordered));
+        return LimitPushdown.pushLimits(distributed);
     }
 
     private static int countNodes(List<ScanTarget> targets) {

@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.HedgedAttempts;
@@ -77,6 +78,7 @@ public final class DistributedScan {
 
     private boolean isSplit;
     private boolean hasSpoolFailed;
+    private Cancellable deadlineTimer = () -> {};
 
     private @Nullable CompletableFuture<Batches> reader;
     private @Nullable CinderException failure;
@@ -111,10 +113,18 @@ public final class DistributedScan {
     }
 
     public void close() {
+        router.removeScan(this);
+        deadlineTimer.cancel();
         if (unreadTabletCount > 0) {
             failScan(new CinderException(ErrorCode.QUERY_CANCELLED, "The scan is closed"));
         }
         memory.close();
+    }
+
+    /// Returns whether rows that were already requested are in a [ResultSpool], or can still go to one.
+    boolean mayHaveSpooledRows() {
+        return streamAttempts()
+                .anyMatch(attempt -> isPending(attempt) || attempt.spool().getSizeBytes() > 0);
     }
 
     void start(List<ScanTarget> targets) {
@@ -230,6 +240,11 @@ public final class DistributedScan {
     }
 
     private void spoolBatches(ScanAttempt attempt, Runnable onWritten) {
+        // A purge waits for the file, and a reader that is blocked by its client does not notice the deadline.
+        deadlineTimer.cancel();
+        deadlineTimer = scheduler.schedule(
+                getRemainingTime(),
+                () -> failScan(new CinderException(ErrorCode.TIMEOUT, "The query exceeded its timeout")));
         Futures.addCallback(
                 attempt.spool().appendBatches(attempt.scan().takeBatches()),
                 scheduler,

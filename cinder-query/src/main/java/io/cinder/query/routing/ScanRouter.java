@@ -1,8 +1,10 @@
 package io.cinder.query.routing;
 
+import com.google.common.collect.Maps;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.membership.NodeDescriptor;
@@ -17,10 +19,13 @@ import io.cinder.query.scan.ScanRequest;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /// Starts distributed scans, and tells them which nodes to avoid. Event loop.
@@ -35,6 +40,7 @@ public final class ScanRouter {
     private final HedgeBudget hedgeBudget;
     private final SlowStart slowStart = new SlowStart();
     private final PeerHealth peerHealth;
+    private final Map<DistributedScan, TableId> tableIdsByScan = new LinkedHashMap<>();
 
     public ScanRouter(NodeContext node, RoutingConfig config, PrometheusRegistry registry) {
         this.environment = node.environment();
@@ -53,7 +59,7 @@ public final class ScanRouter {
                 .register(registry);
     }
 
-    /// Runs `fragment` over `targets`. The caller reads the result to its end or closes it.
+    /// Runs `fragment` over `targets`. The caller closes the result.
     ///
     /// @param memory the account of the query, to which requested and received pages are charged
     public DistributedScan startScan(
@@ -61,8 +67,22 @@ public final class ScanRouter {
         var scan = new DistributedScan(this, environment, config, memory.openChild(), cpuMeter, fragment, timeout);
         hedgeBudget.recordScan(environment.scheduler().getNanoTime());
         slowStart.recordScan(environment.scheduler().getNanoTime());
+        if (!targets.isEmpty()) {
+            tableIdsByScan.put(scan, targets.getFirst().tableId());
+        }
         scan.start(targets);
         return scan;
+    }
+
+    /// Returns a function that counts how many of the currently open scans of some tables may have temporary files.
+    public LongSupplier trackSpoolingScans(Predicate<TableId> isTracked) {
+        List<DistributedScan> scans =
+                List.copyOf(Maps.filterValues(tableIdsByScan, isTracked::test).keySet());
+        return () -> scans.stream().filter(DistributedScan::mayHaveSpooledRows).count();
+    }
+
+    void removeScan(DistributedScan scan) {
+        tableIdsByScan.remove(scan);
     }
 
     CompletableFuture<ScanRequest.Page> requestPage(

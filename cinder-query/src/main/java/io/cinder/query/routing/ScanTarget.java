@@ -1,6 +1,7 @@
 package io.cinder.query.routing;
 
 import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import java.util.List;
 
@@ -8,4 +9,5 @@ import java.util.List;
 ///
 /// @param nodeIds the replicas that may answer
 /// @param excludesOwnBucket see [ScanRequest.TabletVersion]
-public record ScanTarget(TabletId tabletId, long version, List<NodeId> nodeIds, boolean excludesOwnBucket) {}
+public record ScanTarget(
+        TableId tableId, TabletId tabletId, long version, List<NodeId> nodeIds, boolean excludesOwnBucket) {}

@@ -54,6 +54,7 @@ public final class TabletSelector {
                                 "replica=%d of tabletId=%s is still being added".formatted(replicaNumber, tablet.id()));
                     }
                     targets.add(new ScanTarget(
+                            table.descriptor().id(),
                             tablet.id(),
                             partition.tabletVersions()[index],
                             replicaNumber == null ? nodeIds : List.of(nodeIds.get(replicaNumber)),

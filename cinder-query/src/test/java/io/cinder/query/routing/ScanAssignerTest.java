@@ -3,6 +3,7 @@ package io.cinder.query.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,7 +23,7 @@ class ScanAssignerTest {
     }
 
     private static ScanTarget createTarget(int... nodeNumbers) {
-        return new ScanTarget(new TabletId(1), 1, listNodeIds(nodeNumbers), false);
+        return new ScanTarget(new TableId(1), new TabletId(1), 1, listNodeIds(nodeNumbers), false);
     }
 
     private static List<NodeId> listNodeIds(int... numbers) {

@@ -50,6 +50,7 @@ public final class PurgeService {
         Phase phase = Phase.STARTING;
         CompletableFuture<?> step = CompletableFuture.allOf();
         boolean hasErasedRows;
+        LongSupplier countEarlierScans = () -> 0;
         Cancellable pollTimer = () -> {};
 
         /// Workers read it too.
@@ -76,6 +77,7 @@ public final class PurgeService {
     private final FinishedPasses finishedPasses;
     private final LongSupplier appliedIndex;
     private final ReplicaEraser eraser;
+    private final ResultFileTracker resultFiles;
     private final SequencedMap<Long, Pass> passes = new LinkedHashMap<>();
     private CompletableFuture<?> runningErasure = CompletableFuture.allOf();
 
@@ -86,7 +88,8 @@ public final class PurgeService {
             PendingStore pending,
             Checkpointer checkpointer,
             LongSupplier appliedIndex,
-            ReplicaEraser eraser) {
+            ReplicaEraser eraser,
+            ResultFileTracker resultFiles) {
         this.scheduler = scheduler;
         this.epoch = epoch;
         this.segments = eraser.segments();
@@ -96,6 +99,7 @@ public final class PurgeService {
         this.finishedPasses = checkpointer.getFinishedPasses();
         this.appliedIndex = appliedIndex;
         this.eraser = eraser;
+        this.resultFiles = resultFiles;
     }
 
     public CompletableFuture<PollPurgePass.Response> pollPass(PollPurgePass request) {
@@ -143,6 +147,8 @@ public final class PurgeService {
         } else if (obstacle == null) {
             pass.phase = request.releasesFiles() ? Phase.RELEASING_FILES : Phase.ERASING;
             if (request.releasesFiles()) {
+                // No replica has a removed row any more, so later scans cannot receive one.
+                pass.countEarlierScans = resultFiles.trackScans(request.scope().tableId());
                 pass.step = Futures.allOf(segments.getDisks().stream()
                         .map(PurgeService::markFiles)
                         .toList());
@@ -187,6 +193,12 @@ public final class PurgeService {
         if (fileCount > 0) {
             return "fileCount=%d old files are still in use".formatted(fileCount);
         }
+        long scanCount = pass.countEarlierScans.getAsLong();
+        if (scanCount > 0) {
+            return "scanCount=%d scans of queries may hold rows in temporary files".formatted(scanCount);
+        }
+        // A finished pass is retained, and must not keep the scans reachable.
+        pass.countEarlierScans = () -> 0;
         pass.phase = Phase.ERASING;
         pass.step = Futures.allOf(segments.getDisks().stream()
                 .map(disk -> disk.submitTask(WorkClass.BACKGROUND, () -> {
