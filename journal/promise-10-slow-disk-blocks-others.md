@@ -11,5 +11,8 @@
 - **Rejected.** A full set of merge slots per disk: their memory would grow with the number of disks.
 - **Tests.** `LoadPipelineTest.loadsTextWhileSpoolFilesHang`, `SeveralDisksTest.mergesOnOtherDisksWhileMergesOfOneDiskHang`.
 - **Cost.** With a small heap, Parquet pushes run half as many tasks at once. Merges are narrower while memory is scarce.
-- **Unchanged.** Parquet pushes wait for the disk of their spool files. The slots of repairs and backups are shared by all
+- **Repairs.** Each disk has its own repair queue and may always run one repair, and a free slot goes to the disk with the fewest.
+  That costs up to one more background and one more urgent repair per further disk.
+  Test: `SeveralDisksTest.repairsOnOtherDisksWhileRepairsOfOneDiskHang`.
+- **Unchanged.** Parquet pushes wait for the disk of their spool files. The slots of backups are shared by all
   disks, and two slow disks can still take all merge slots.

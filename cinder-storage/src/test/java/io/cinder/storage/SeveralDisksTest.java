@@ -279,6 +279,22 @@ class SeveralDisksTest {
         cluster.waitUntilSettled();
     }
 
+    @Test
+    void repairsOnOtherDisksWhileRepairsOfOneDiskHang() {
+        long initialBytes = cluster.getStatistics(0).disks().stream()
+                .skip(1)
+                .mapToLong(StorageStatistics.DiskStatistics::storedBytes)
+                .sum();
+        node.stallDiskWorkers(firstDisk, Set.of(WorkClass.COPY));
+
+        loadAllTablets(1, 2);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(getFirstDiskStatistics().isOnline()).isTrue();
+        assertThat(cluster.getStatistics(0).totals().repairedBytes()).isGreaterThan(initialBytes * 9 / 10);
+        assertThat(cluster.coordinator.getReportedGaps(0)).hasSize(TABLET_COUNT / 3);
+    }
+
     private void runLoadsOnFirstNode(List<TabletId> tabletIds, int loadCount) {
         for (int index = 0; index < loadCount; index++) {
             StorageCluster.Load load = cluster.beginLoad(tabletIds, 1, 1);

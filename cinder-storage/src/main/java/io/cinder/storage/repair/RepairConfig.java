@@ -8,7 +8,8 @@ import java.time.Duration;
 ///
 /// @param delay how long background repair waits for segments that may be in flight
 /// @param maxMessageBytes the segment bytes in one response
-/// @param maxConcurrentCount the replicas in background repair at once; reads may start as many again
+/// @param maxConcurrentCount the replicas in background repair at once, which a disk without any may exceed by one;
+///     reads may start as many again
 /// @param sendBytesPerSecond what this node sends to the repairs of all peers
 /// @param receiveBytesPerSecond what all repairs of this node receive
 public record RepairConfig(

@@ -8,10 +8,17 @@ import io.cinder.protocol.replica.FetchVersions;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.segment.VersionSet;
+import io.cinder.storage.store.StorageDisk;
+import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +33,8 @@ public final class RepairScheduler {
     private final RepairConfig config;
     private final Predicate<Replica> isOverSegmentLimit;
     /// The replicas that wait for background repair, oldest first.
-    private final LinkedHashMap<Replica, Gap> queue = new LinkedHashMap<>();
+    private final Map<StorageDisk, Queue<Gap>> queuesByDisk = new LinkedHashMap<>();
+    private final Set<Replica> queuedReplicas = new HashSet<>();
     private final Map<Replica, Repair> backgroundRepairs = new HashMap<>();
     private final Map<Replica, Repair> urgentRepairs = new HashMap<>();
     private final BandwidthLimiter limiter;
@@ -70,33 +78,59 @@ public final class RepairScheduler {
             // No segments are in flight for the versions from before a replica's assignment.
             long dueNanos =
                     replica.isNew() ? nowNanos : nowNanos + config.delay().toNanos();
-            queue.computeIfAbsent(replica, _ -> new Gap(replica.getPublishedVersion(), dueNanos));
+            if (queuedReplicas.add(replica)) {
+                queuesByDisk
+                        .computeIfAbsent(replica.selectDisk(), _ -> new ArrayDeque<>())
+                        .add(new Gap(replica, replica.getPublishedVersion(), dueNanos));
+            }
         }
         startQueuedRepairs();
     }
 
     /// Fetches the missing versions up to `lastVersion` now, because a read waits for them.
     public void repairUrgently(Replica replica, long lastVersion) {
-        if (urgentRepairs.size() >= config.maxConcurrentCount() || replica.getContiguousVersion() >= lastVersion) {
+        StorageDisk disk = replica.selectDisk();
+        if (!hasFreeSlot(urgentRepairs, disk) || replica.getContiguousVersion() >= lastVersion) {
             return;
         }
         Repair running = backgroundRepairs.remove(replica);
         if (running == null) {
-            startRepair(replica, lastVersion, /* urgent= */ true);
+            startRepair(replica, disk, lastVersion, /* urgent= */ true);
         } else {
-            urgentRepairs.put(replica, new Repair(Math.max(lastVersion, running.lastVersion()), running.step()));
+            urgentRepairs.put(replica, new Repair(disk, Math.max(lastVersion, running.lastVersion()), running.step()));
             running.step().markUrgent();
         }
     }
 
     private void startQueuedRepairs() {
         long nowNanos = scheduler.getNanoTime();
-        while (backgroundRepairs.size() < config.maxConcurrentCount()
-                && !queue.isEmpty()
-                && nowNanos - queue.firstEntry().getValue().dueNanos() >= 0) {
-            Map.Entry<Replica, Gap> entry = queue.pollFirstEntry();
-            startRepair(entry.getKey(), entry.getValue().lastVersion(), /* urgent= */ false);
+        for (StorageDisk disk = findNextDisk(nowNanos); disk != null; disk = findNextDisk(nowNanos)) {
+            Gap gap = requireNonNull(queuesByDisk.get(disk)).remove();
+            queuedReplicas.remove(gap.replica());
+            startRepair(gap.replica(), disk, gap.lastVersion(), /* urgent= */ false);
         }
+    }
+
+    /// Returns the disk with the fewest background repairs among those with a due gap and a free slot.
+    private @Nullable StorageDisk findNextDisk(long nowNanos) {
+        return queuesByDisk.entrySet().stream()
+                .filter(entry -> !entry.getValue().isEmpty()
+                        && nowNanos - entry.getValue().element().dueNanos() >= 0)
+                .map(Map.Entry::getKey)
+                .filter(disk -> hasFreeSlot(backgroundRepairs, disk))
+                .min(Comparator.comparingLong(disk -> countRepairs(backgroundRepairs, disk)))
+                .orElse(null);
+    }
+
+    /// Each disk may always run one repair, because the repairs of slow disks can hold all shared slots.
+    private boolean hasFreeSlot(Map<Replica, Repair> repairs, StorageDisk disk) {
+        return repairs.size() < config.maxConcurrentCount() || countRepairs(repairs, disk) == 0;
+    }
+
+    private static long countRepairs(Map<Replica, Repair> repairs, StorageDisk disk) {
+        return repairs.values().stream()
+                .filter(repair -> repair.disk().equals(disk))
+                .count();
     }
 
     private boolean shouldFetch(Replica replica, long lastVersion) {
@@ -110,7 +144,7 @@ public final class RepairScheduler {
                 && !isOverSegmentLimit.test(replica);
     }
 
-    private void startRepair(Replica replica, long lastVersion, boolean urgent) {
+    private void startRepair(Replica replica, StorageDisk disk, long lastVersion, boolean urgent) {
         if (replica.getPeerNodeIds().isEmpty()) {
             replicas.unmaskLastCopies(replica, VersionSet.ALL);
         }
@@ -120,7 +154,7 @@ public final class RepairScheduler {
         VersionSet missingVersions = replica.getMissingVersions(lastVersion);
         var request = new FetchVersions(epoch, replica.getTabletId(), missingVersions.toArray(), urgent);
         var step = new HedgedImport(scheduler, replicas, peers, limiter, replica, request);
-        getRunningRepairs(urgent).put(replica, new Repair(lastVersion, step));
+        getRunningRepairs(urgent).put(replica, new Repair(disk, lastVersion, step));
         Futures.addCallback(
                 step.importVersions(), scheduler, importedBytes -> finishStep(replica, importedBytes), failure -> {
                     LOG.warn(
@@ -136,7 +170,7 @@ public final class RepairScheduler {
         Repair repair = requireNonNull(getRunningRepairs(urgent).remove(replica));
         repairedBytes += importedBytes;
         if (importedBytes > 0) {
-            startRepair(replica, repair.lastVersion(), urgent);
+            startRepair(replica, repair.disk(), repair.lastVersion(), urgent);
         }
         scheduler.execute(() -> {
             startQueuedRepairs();
@@ -151,7 +185,7 @@ public final class RepairScheduler {
     }
 
     /// @param lastVersion the published version when the gap was seen; later versions may still be in flight
-    private record Gap(long lastVersion, long dueNanos) {}
+    private record Gap(Replica replica, long lastVersion, long dueNanos) {}
 
-    private record Repair(long lastVersion, HedgedImport step) {}
+    private record Repair(StorageDisk disk, long lastVersion, HedgedImport step) {}
 }
