@@ -59,6 +59,21 @@ class StripeTest {
     }
 
     @Test
+    void countsPendingReplicasAgainstClusterLimit() {
+        var fixture = createFixture(9);
+        CoordinatorFixture cluster = fixture.cluster;
+        TableDescriptor table = fixture.createTable(1000, 1);
+        for (int key = 1; key <= 225; key++) {
+            fixture.addPartition(table, key);
+        }
+        cluster.call(new SetTableProperties(cluster.createRequestId(), table.id(), Map.of(), 5));
+
+        cluster.assertRefused(
+                new SetTableProperties(cluster.createRequestId(), table.id(), Map.of(), 9), ErrorCode.LIMIT_EXCEEDED);
+        cluster.call(new SetTableProperties(cluster.createRequestId(), table.id(), Map.of(), 8));
+    }
+
+    @Test
     void addsNoStripeWithoutGrowth() {
         var fixture = createFixture(3);
         TableDescriptor table = fixture.createTable(2, 1);

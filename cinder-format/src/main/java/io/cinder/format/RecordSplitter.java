@@ -40,7 +40,7 @@ public final class RecordSplitter {
                 return new InputChunk(plan, buffer, start, records);
             }
         }
-        if (end - start >= MAX_RECORD_BYTES) {
+        if (end - start > MAX_RECORD_BYTES) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The line or record that starts with '%s' exceeds the limit of %d bytes; check line_delimiter, and look for an unclosed quote or bracket"

@@ -193,6 +193,13 @@ class CsvTest {
     }
 
     @Test
+    void acceptsRecordOfMaximumSizeWhoseDelimiterArrivesLater() {
+        byte[] input = ("a".repeat(RecordSplitter.MAX_RECORD_BYTES) + "\nb\n").getBytes(UTF_8);
+        ParsedInput parsed = parse(createPlan(STRINGS.subList(0, 1)), input, 8 << 20);
+        assertThat(parsed.rows().getLast()).containsExactly("b");
+    }
+
+    @Test
     void refusesARecordBeyondTheSizeLimit() {
         byte[] input = ("1,\"" + "a\n".repeat(RecordSplitter.MAX_RECORD_BYTES)).getBytes(UTF_8);
         assertThatThrownBy(() -> parse(createPlan(COLUMNS), input, 8 << 20))

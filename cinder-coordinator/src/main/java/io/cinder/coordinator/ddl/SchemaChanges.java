@@ -47,9 +47,18 @@ public final class SchemaChanges {
     }
 
     public void registerHandlers(HandlerRegistry handlers) {
+        handlers.addPrecondition(SetTableProperties.class, this::checkReplicaIncrease);
         handlers.addDdlCommand(AlterColumns.class, this::alterColumns);
         handlers.addDdlCommand(SetTableProperties.class, this::setProperties);
         handlers.addDdlCommand(SetBucketCount.class, this::setBucketCount);
+    }
+
+    private void checkReplicaIncrease(SetTableProperties command) {
+        catalog.findTable(command.tableId())
+                .filter(table -> command.replicaCount()
+                        > table.getDescriptor().definition().replicaCount())
+                .ifPresent(table -> allocator.checkReplicaIncrease(
+                        table, command.replicaCount(), catalog.streamTables().filter(other -> !other.equals(table))));
     }
 
     private void setProperties(SetTableProperties command) {

@@ -10,11 +10,15 @@ import io.cinder.protocol.publish.VersionBinding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /// Releases the binding records whose versions a majority of each tablet's current replicas has bound durably.
 public final class BindingReleaser implements LeaderTask {
     /// At four passes a second, over three times the highest commit rate.
     private static final int MAX_RECORDS_PER_PASS = 4000;
+
+    /// Bounds the memory and the duration of a pass, because one record can bind thousands of tablets.
+    private static final int MAX_BINDINGS_PER_PASS = 200_000;
 
     private final BindingRecords records;
     private final TabletDirectory tablets;
@@ -33,13 +37,18 @@ public final class BindingReleaser implements LeaderTask {
     public List<Command<?>> planCommands(long logTimeMillis) {
         long maxDurableIndex = heartbeats.getMaxDurableIndex();
         var candidates = new ArrayList<BindingRecord>();
-        records.scanRecords(cursor, record -> {
+        var bindingCount = new AtomicInteger();
+        long startSequenceNumber = cursor;
+        cursor = 0;
+        records.scanRecords(startSequenceNumber, record -> {
             candidates.add(record);
-            return record.commitIndex() <= maxDurableIndex && candidates.size() < MAX_RECORDS_PER_PASS;
+            if (bindingCount.addAndGet(record.bindings().size()) >= MAX_BINDINGS_PER_PASS
+                    || candidates.size() >= MAX_RECORDS_PER_PASS) {
+                cursor = record.sequenceNumber() + 1;
+                return false;
+            }
+            return record.commitIndex() <= maxDurableIndex;
         });
-        cursor = candidates.size() < MAX_RECORDS_PER_PASS
-                ? 0
-                : candidates.getLast().sequenceNumber() + 1;
         long[] releasable = candidates.stream()
                 .filter(this::isReleasable)
                 .mapToLong(BindingRecord::sequenceNumber)

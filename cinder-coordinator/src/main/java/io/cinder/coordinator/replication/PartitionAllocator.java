@@ -23,6 +23,7 @@ import io.cinder.protocol.rpc.Empty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /// Places the tablets of new partitions and stripes, and assigns them to their nodes. Confined to the event loop.
 public final class PartitionAllocator {
@@ -60,12 +61,39 @@ public final class PartitionAllocator {
                     "Table '%s' has replication_num=%d, but the cluster has nodeCount=%d"
                             .formatted(table.name(), table.replicaCount(), nodeCount));
         }
-        long addedCount = (long) partitionCount * table.schema().bucketCount() * table.replicaCount();
-        if (tablets.getReplicaCount() + addedCount > MAX_REPLICA_COUNT) {
+        checkReplicaLimit(
+                table,
+                (long) partitionCount * table.schema().bucketCount() * table.replicaCount(),
+                tablets.getReplicaCount());
+    }
+
+    /// Throws unless `table` can have `replicaCount` replicas once `otherTables` have reached their own counts.
+    public void checkReplicaIncrease(TableState table, int replicaCount, Stream<TableState> otherTables) {
+        long pendingCount = otherTables
+                .mapToLong(other -> countMissingReplicas(
+                        other, other.getDescriptor().definition().replicaCount()))
+                .sum();
+        checkReplicaLimit(
+                table.getDescriptor().definition(),
+                countMissingReplicas(table, replicaCount),
+                tablets.getReplicaCount() + pendingCount);
+    }
+
+    private static long countMissingReplicas(TableState table, int replicaCount) {
+        return table.copyPartitions().stream()
+                .flatMap(partition -> partition.getTablets().stream())
+                .mapToLong(tablet -> Math.max(
+                        0,
+                        replicaCount - tablet.getPlacement().getHolderNodeIds().size()))
+                .sum();
+    }
+
+    private static void checkReplicaLimit(TableDefinition table, long addedCount, long existingCount) {
+        if (existingCount + addedCount > MAX_REPLICA_COUNT) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "Table '%s' needs %d more replicas, but the cluster has %d of at most %d"
-                            .formatted(table.name(), addedCount, tablets.getReplicaCount(), MAX_REPLICA_COUNT));
+                            .formatted(table.name(), addedCount, existingCount, MAX_REPLICA_COUNT));
         }
     }
 
