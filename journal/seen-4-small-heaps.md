@@ -1,6 +1,6 @@
 # SEEN-4: nodes of 96 and 128 MiB ran out of heap
 
-**Found by** the runs in [Scale](scale.md). **Reproduced once. The cause was not found.**
+**Found by** the runs in [Scale](scale.md). **Reproduced twice. The cause is known, and not fixed.**
 
 All runs had `--small-footprint` and at most 8 cores, which other work shared.
 
@@ -11,9 +11,17 @@ All runs had `--small-footprint` and at most 8 cores, which other work shared.
 | On a disk, with 3 cores for the cluster, stopped after 75 s | 96, 112, 128 | No exit |
 | On a disk, with 8 cores, stopped after 80 s | 128, three times | No exit |
 | The same with `--query-rate 150 --warmup 25` | 96, 128 | No exit |
+| On a disk, three clusters at once on 6 or 8 cores | 96 six times, 128 three times | **One node of 96 MiB ended**, with a heap dump. The others had at most 60 to 88 MiB live |
 | `day` on 20 nodes with 5,000 replicas, for 100 s with 5 faults | 96 | No exit. The final check failed, because its largest query exceeded the limit of a small node |
 
 `stress` with its four kinds of stalled connections and unread responses, on one node of 512 MiB with default flags, answered all
 7 dashboard queries. That is too few to exclude the missing response in a connection flood.
+
+**Cause.** In the dump, three `SegmentMerger`s hold over 50 of 93 MiB in scratch arrays. One belongs to a compaction, which
+reserves memory only for its inputs. Two belong to `RowsetExporter.extractRequestedVersions`, which serves the repair of a peer
+that missed pushes. Those reserve nothing, and only the worker threads limit their number.
+
+**Not attempted.** Exports should wait on the event loop for a reservation that includes the scratch arrays. A semaphore in
+`MergerPool` was rejected, because the merges of a hanging disk would never return their permits (PROMISE-10).
 
 **Avoidance.** Use heaps of at least 512 MiB, on which no run ended a node.
