@@ -17,6 +17,7 @@ clients send one before each push.
 
 **Cost.** The disk alert needs a metric that nodes of earlier releases lack.
 
-**Remains.** Eight seconds after three of five nodes were killed, first pushes still failed with `NO_QUORUM` for tables that the
-console did not list as blocked. The likely cause is that a loader avoids a silent node only once a request to it has failed, or
-the leader has declared it dead. After 40 seconds, no push failed.
+**Silent nodes.** Eight seconds after three of five nodes were killed, first pushes still failed with `NO_QUORUM` for tables that the
+console did not list as blocked. A loader avoided a silent node only once a request to it had failed, or the leader had declared it
+dead. Heartbeat responses now list the silent nodes, which each node then suspects. The test is
+`ClusterStatusTest.reportsSilentNodeToOthersBeforeItIsDead`. A push can still fail before the leader misses the heartbeats.

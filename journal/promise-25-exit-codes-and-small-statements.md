@@ -19,6 +19,8 @@
 
 **Cost.** A lookup by label takes one more request, and one for each dropped database with history.
 
-**Remains.** The partitions that a failed push created stay empty until `DROP PARTITION` or `partition_ttl` removes them. No fix was
-tried. The coordinators record neither which load created a partition nor which ones a running load writes, so a cleanup could abort
-the push's own retry, as in CRASH-28, or drop the empty successors of a `TRUNCATE`.
+**Empty partitions.** The partitions that a failed push created stayed, because the coordinators did not know which ones a running
+load writes. A loader now claims each partition without commits by `CreatePartitions`. From feature level 3,
+`UnusedPartitionRemover` drops one that a claim created once its table has no open transaction up to the last claimant. A timer
+instead could abort the push's own retry, as in CRASH-28. The test is `UnusedPartitionTest`. A load into an existing empty partition
+costs up to two more log entries. Partitions that a file load created still stay.

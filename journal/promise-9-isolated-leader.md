@@ -7,4 +7,18 @@
 - **Fix.** While a reservation waits, only the answer to a command or a read is such proof.
 - **Test.** `SlowLeaderTest.findsNewLeaderWhileIsolatedOneAnswersEverythingExceptAReservation`.
 - **Cost.** None.
-- **Open.** A leader with the only slow disk stays, and a failover on slow disks takes 3 s.
+
+## A leader with the only slow disk
+
+- **Cause.** Heartbeats leave between syncs, so followers notice only syncs above their timeout.
+- **Fix.** Members report the duration of their log syncs. A leader transfers its leadership once three syncs in a row took over
+  100 ms, and eight times as long as those of a voter (`SyncMonitor`).
+- **Test.** `SlowMemberTest.replacesLeaderWhoseSlowSyncsEndBeforeHeartbeatTimeout`.
+- **Cost.** One more number in each Raft message.
+
+## Open: a failover on slow disks takes 3 s
+
+It waits for ten syncs: four for the candidate's term, four for the voter's, and two for the first entry. Overwriting the term in
+both metadata files, without a rename, reduced it to 1.9 s. That was undone, because
+`SlowMemberTest.electsLeaderWhenAllDisksAreSlow` then failed. The likely reason is that `FailureDetector` derives its timeouts from
+the duration of those writes.

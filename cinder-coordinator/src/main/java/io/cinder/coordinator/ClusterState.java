@@ -47,6 +47,7 @@ import io.cinder.coordinator.transaction.TransactionReaper;
 import io.cinder.coordinator.transaction.TransactionStatusReader;
 import io.cinder.coordinator.transaction.TwoPhaseCommands;
 import io.cinder.coordinator.transaction.TwoPhaseConflicts;
+import io.cinder.coordinator.transaction.UnusedPartitionRemover;
 import io.cinder.coordinator.upgrade.FeatureLevelCommands;
 import io.cinder.coordinator.user.JobAuthorizer;
 import io.cinder.coordinator.user.UserRegistry;
@@ -73,6 +74,7 @@ record ClusterState(
         TransactionReaper reaper,
         TwoPhaseConflicts conflicts,
         TabletRemover tabletRemover,
+        UnusedPartitionRemover unusedPartitionRemover,
         FileLoadJobs fileLoads,
         BackupCommands backups,
         VersionHistory versionHistory,
@@ -120,7 +122,8 @@ record ClusterState(
         new AuditLog(store, nodes).registerHandlers(handlers);
         new CatalogCommands(catalog, tablets, recycleBin, allocator, conflicts).registerHandlers(handlers);
         new ViewCommands(catalog).registerHandlers(handlers);
-        var transactionCommands = new TransactionCommands(nodes, catalog, allocator, labels, transactions, overwrites);
+        var transactionCommands =
+                new TransactionCommands(nodes, catalog, allocator, labels, transactions, overwrites, tablets);
         transactionCommands.registerHandlers(handlers);
         new DeferredBeginCommands(store, nodes, catalog, transactions).registerHandlers(handlers, committer, history);
         var statuses = new TransactionStatusReader(catalog, tablets, labels, transactions, history);
@@ -129,6 +132,9 @@ record ClusterState(
         users.registerHandlers(handlers);
         var authorizer = new JobAuthorizer(users, catalog);
         var fileLoads = new FileLoadJobs(store, handlers, transactions, tablets, recycleBin);
+        var unusedPartitionRemover =
+                new UnusedPartitionRemover(catalog, tablets, transactions, fileLoads::isLoadingTable);
+        unusedPartitionRemover.registerHandlers(handlers);
         reaper.addLoaderExemption(fileLoads::isRunning);
         new FileLoadCommands(
                         store, catalog, allocator, transactionCommands, committer, fileLoads, conflicts, authorizer)
@@ -183,6 +189,7 @@ record ClusterState(
                 reaper,
                 conflicts,
                 tabletRemover,
+                unusedPartitionRemover,
                 fileLoads,
                 backups,
                 versionHistory,

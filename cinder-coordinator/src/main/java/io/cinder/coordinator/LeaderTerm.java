@@ -15,6 +15,7 @@ import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.IsolationMonitor;
 import io.cinder.coordinator.node.LivenessMonitor;
 import io.cinder.coordinator.node.NodeReport;
+import io.cinder.coordinator.node.SilentNodeTracker;
 import io.cinder.coordinator.placement.RemovalTracker;
 import io.cinder.coordinator.placement.SizeReader;
 import io.cinder.coordinator.placement.UsageTracker;
@@ -66,6 +67,7 @@ final class LeaderTerm {
     private final ReservationService reservations;
     private final HeartbeatTracker heartbeats;
     private final PreparedPartRepairer preparedParts;
+    private final SilentNodeTracker silentNodes;
     private final UsageTracker usage;
     private final RemovalTracker removals;
     private final OpenTransactionReporter transactionReporter;
@@ -93,6 +95,7 @@ final class LeaderTerm {
         this.heartbeats = new HeartbeatTracker(state.nodes());
         this.preparedParts = new PreparedPartRepairer(
                 environment.scheduler(), rpc, state.nodes(), state.tablets(), state.transactions(), heartbeats);
+        this.silentNodes = new SilentNodeTracker(state.nodes(), heartbeats);
         this.usage = new UsageTracker(state.tablets());
         this.removals = new RemovalTracker(state.processor().getStore(), heartbeats, usage);
         this.transactionReporter = new OpenTransactionReporter(rpc, state.nodes(), state.transactions());
@@ -117,8 +120,10 @@ final class LeaderTerm {
         List<LeaderTask> tasks = List.of(
                 new LogTimeRecorder(state.processor().getStore()),
                 new LivenessMonitor(state.nodes(), heartbeats, config.nodeTimeout(), batcher.getLogTimeMillis()),
+                silentNodes,
                 isolationMonitor.startTerm(log),
                 state.reaper(),
+                state.unusedPartitionRemover(),
                 transactionReporter,
                 preparedParts,
                 fileLoadScheduler,
@@ -198,7 +203,8 @@ final class LeaderTerm {
                         .orElseThrow()
                         .needsAllSizes(),
                 state.feed().getLastEventIndex(heartbeat.incarnation().nodeId()),
-                routineTasks.renewIdlePoll(heartbeat.incarnation(), batcher.getLogTimeMillis()));
+                routineTasks.renewIdlePoll(heartbeat.incarnation(), batcher.getLogTimeMillis()),
+                silentNodes.getNodeIds());
     }
 
     List<GetClusterStatus.NodeStatus> describeNodes() {

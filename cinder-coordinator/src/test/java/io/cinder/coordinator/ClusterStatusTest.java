@@ -35,6 +35,21 @@ class ClusterStatusTest {
     }
 
     @Test
+    void reportsSilentNodeToOthersBeforeItIsDead() {
+        cluster.advanceSeconds(1);
+        ScriptedNode silent = cluster.nodes.getLast();
+        silent.silent = true;
+        cluster.advanceSeconds(3);
+        assertThat(cluster.call(cluster.nodes.getFirst().createHeartbeat(0)).silentNodeIds())
+                .containsExactly(silent.incarnation.nodeId());
+
+        silent.silent = false;
+        cluster.advanceSeconds(2);
+        assertThat(cluster.call(cluster.nodes.getFirst().createHeartbeat(0)).silentNodeIds())
+                .isEmpty();
+    }
+
+    @Test
     void dataIsUnavailableIfOnlyIncompleteReplicasRespond() {
         TabletDescriptor tablet = loadTable("sales", 1, /* sharesTablets= */ true);
         List<ScriptedNode> holders = getHolders(tablet);

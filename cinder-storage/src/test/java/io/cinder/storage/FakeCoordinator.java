@@ -266,7 +266,8 @@ final class FakeCoordinator {
                 null,
                 fullReport != 0 && fullReport < known.firstSequenceNumber(),
                 events.size(),
-                /* hasNoRoutineTasks= */ true);
+                /* hasNoRoutineTasks= */ true,
+                List.of());
     }
 
     private boolean isDurableOnMajority(long commitIndex, VersionBinding binding) {

@@ -57,8 +57,9 @@ public record RestoreCommands(
     @TypeId(882)
     record CreateRestoredPartitions(long jobId) implements Command<Empty> {}
 
+    /// @param canReplaceTable see [LabelBackups#hasReplaced]; false in entries that earlier releases logged
     @TypeId(883)
-    record CommitRestore(long jobId) implements Command<Empty> {}
+    record CommitRestore(long jobId, boolean canReplaceTable) implements Command<Empty> {}
 
     public void registerHandlers(HandlerRegistry handlers, TransactionCommitter committer) {
         handlers.addDdlCommand(SubmitRestore.class, this::submitRestore);
@@ -66,7 +67,8 @@ public record RestoreCommands(
         handlers.addInternalCommand(
                 CreateRestoredPartitions.class,
                 command -> createPartitions(jobs.getJob(command.jobId()).getDefinition()));
-        handlers.addInternalCommand(CommitRestore.class, command -> commitRestore(jobs.getJob(command.jobId())));
+        handlers.addInternalCommand(
+                CommitRestore.class, command -> commitRestore(jobs.getJob(command.jobId()), command.canReplaceTable()));
         committer.addCondition((_, commit) -> findRepeatedRestore(commit));
     }
 
@@ -176,7 +178,7 @@ public record RestoreCommands(
         return Empty.INSTANCE;
     }
 
-    private void commitRestore(BackupJob job) {
+    private void commitRestore(BackupJob job, boolean canReplaceTable) {
         BackupJobSpec spec = job.getDefinition().spec();
         SnapshotManifest manifest = job.getDefinition().manifest();
         checkDestination(spec, manifest);
@@ -188,7 +190,7 @@ public record RestoreCommands(
         for (int index = 0; index < manifest.tables().size(); index++) {
             TableState table = catalog.getTable(job.getDefinition().tableIds().get(index));
             catalog.activateStagedTable(table, databaseId);
-            labels.addTable(table, manifest);
+            labels.addTable(table, manifest, canReplaceTable);
             routineLoads.restoreJobs(
                     table.getDescriptor(), manifest.tables().get(index).routineLoads(), spec.userName());
         }

@@ -18,6 +18,7 @@ public final class PartitionState {
     /// @param layoutIndex the log index of the partition's creation, or of the last change to its placement
     /// @param dropLogTimeMillis meaningful only if `dropped`
     /// @param addedStripeStartIds the first tablet of each further stripe
+    /// @param lastClaimantId see [#getLastClaimantId]
     record Stored(
             PartitionId id,
             TableId tableId,
@@ -27,7 +28,22 @@ public final class PartitionState {
             long layoutIndex,
             boolean dropped,
             long dropLogTimeMillis,
-            List<TabletId> addedStripeStartIds) {
+            List<TabletId> addedStripeStartIds,
+            long lastClaimantId) {
+        Stored withLastClaimantId(long transactionId) {
+            return new Stored(
+                    id,
+                    tableId,
+                    key,
+                    firstTabletId,
+                    tabletCount,
+                    layoutIndex,
+                    dropped,
+                    dropLogTimeMillis,
+                    addedStripeStartIds,
+                    transactionId);
+        }
+
         Stored withLayoutIndex(long logIndex) {
             return withState(logIndex, dropped, dropLogTimeMillis);
         }
@@ -44,7 +60,16 @@ public final class PartitionState {
             List<TabletId> startIds = Stream.concat(addedStripeStartIds.stream(), Stream.of(startId))
                     .toList();
             return new Stored(
-                    id, tableId, key, firstTabletId, tabletCount, layoutIndex, dropped, dropLogTimeMillis, startIds);
+                    id,
+                    tableId,
+                    key,
+                    firstTabletId,
+                    tabletCount,
+                    layoutIndex,
+                    dropped,
+                    dropLogTimeMillis,
+                    startIds,
+                    lastClaimantId);
         }
 
         private Stored withState(long logIndex, boolean isDropped, long logTimeMillis) {
@@ -57,7 +82,8 @@ public final class PartitionState {
                     logIndex,
                     isDropped,
                     logTimeMillis,
-                    addedStripeStartIds);
+                    addedStripeStartIds,
+                    lastClaimantId);
         }
     }
 
@@ -127,6 +153,13 @@ public final class PartitionState {
     /// Returns whether the partition is in its table or in the recycle bin, and so must keep all its replicas.
     public boolean isRetained() {
         return !stored.dropped() || recycled;
+    }
+
+    /// Returns the highest ID of the transactions that claimed the partition before its first commit, or 0 if it was
+    /// not
+    /// created by a claim.
+    public long getLastClaimantId() {
+        return stored.lastClaimantId();
     }
 
     public boolean hasCommits() {

@@ -72,6 +72,19 @@ public final class TableState {
                     nameIndex);
         }
 
+        Stored recordEmptyDrop(long logIndex) {
+            return new Stored(
+                    descriptor,
+                    dropped,
+                    logIndex,
+                    removalCount,
+                    lastRemovalIndex,
+                    creation,
+                    purgeIndex,
+                    logIndex,
+                    nameIndex);
+        }
+
         Stored endHistoryBefore(long logIndex) {
             return new Stored(
                     descriptor,

@@ -15,6 +15,7 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -53,6 +54,7 @@ public final class TabletDirectory {
             MultimapBuilder.hashKeys().treeSetValues(TabletState.ID_ORDER).build();
     private final Set<TabletState> movingTablets = new TreeSet<>(TabletState.ID_ORDER);
     private final Map<PartitionId, PartitionState> droppedPartitions = new TreeMap<>();
+    private final Map<PartitionId, PartitionState> claimedPartitions = new TreeMap<>();
     private final Multiset<TableId> droppedPartitionCounts = HashMultiset.create();
 
     public TabletDirectory(StateStore store, CatalogState catalog, TabletVersions versions) {
@@ -132,7 +134,8 @@ public final class TabletDirectory {
                 store.getLogIndex(),
                 staged,
                 staged ? PartitionState.STAGED_DROP_TIME_MILLIS : 0,
-                List.of());
+                List.of(),
+                0);
         var partition = new PartitionState(table, stored, placements);
         indexPartition(partition);
         recordLayoutChange(partition);
@@ -167,6 +170,31 @@ public final class TabletDirectory {
         detachPartition(partition);
         TableState table = partition.getTable();
         catalog.updateTable(table, table.getStored().countRemoval(store.getLogIndex(), /* keepsHistory= */ false));
+    }
+
+    public void claimPartition(PartitionState partition, TransactionId transactionId) {
+        if (transactionId.value() > partition.getLastClaimantId()) {
+            updatePartition(partition, partition.getStored().withLastClaimantId(transactionId.value()));
+            claimedPartitions.put(partition.getId(), partition);
+        }
+    }
+
+    /// Returns all claimed partitions without commits, and possibly some that have commits by now.
+    public Map<PartitionId, PartitionState> getClaimedPartitions() {
+        return Collections.unmodifiableMap(claimedPartitions);
+    }
+
+    /// Changes no replicated state.
+    public void pruneClaimedPartitions() {
+        claimedPartitions.values().removeIf(PartitionState::hasCommits);
+    }
+
+    /// Drops a partition without commits. No label loses rows, and no query reads its tablets.
+    public void dropUnusedPartition(PartitionState partition) {
+        detachPartition(partition);
+        makeRemovalDue(partition);
+        TableState table = partition.getTable();
+        catalog.updateTable(table, table.getStored().recordEmptyDrop(store.getLogIndex()));
     }
 
     void detachPartition(PartitionState partition) {
@@ -211,6 +239,7 @@ public final class TabletDirectory {
             storedPlacements.deleteValue(tablet.getId().value());
         }
         versions.deleteCheckpoint(partition);
+        claimedPartitions.remove(partition.getId());
         storedPartitions.deleteValue(partition.getId().value());
         droppedPartitions.remove(partition.getId());
         droppedPartitionCounts.remove(partition.getTable().getId());
@@ -266,6 +295,9 @@ public final class TabletDirectory {
         stored.addedStripeStartIds().forEach(startId -> placements.addAll(loadStripe(stored, startId.value())));
         var partition = new PartitionState(catalog.getTableIncludingDropped(stored.tableId()), stored, placements);
         versions.loadCheckpoint(partition);
+        if (stored.lastClaimantId() != 0) {
+            claimedPartitions.put(stored.id(), partition);
+        }
         indexPartition(partition);
     }
 

@@ -98,10 +98,14 @@ final class EntryLog implements Closeable {
 
     /// Makes all appended entries durable with one write and one sync.
     void syncEntries() throws IOException {
-        if (syncedEntryCount < entries.size()) {
+        if (hasUnsyncedEntries()) {
             requireNonNull(file).appendBlock(encodeBlock(entries.subList(syncedEntryCount, entries.size())));
             syncedEntryCount = entries.size();
         }
+    }
+
+    boolean hasUnsyncedEntries() {
+        return syncedEntryCount < entries.size();
     }
 
     /// Writes the commit index for a recovery of the group. It becomes durable with the next entries.

@@ -146,6 +146,10 @@ final class MemberStorage implements Closeable {
         log.advanceCommitIndex(logIndex);
     }
 
+    boolean hasUnsyncedEntries() {
+        return log.hasUnsyncedEntries();
+    }
+
     long getCommitIndex() {
         return log.getCommitIndex();
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /// A Raft message between two coordinators.
 ///
 /// @param incarnations the newest incarnation of each member that the sender knows; see [RestartRule]
+/// @param syncNanos the longest of the sender's recent log syncs, or 0 if that is unknown; see [SyncMonitor]
 @TypeId(1)
 record RaftEnvelope(
         @Nullable ClusterIdentity cluster,
@@ -19,7 +20,8 @@ record RaftEnvelope(
         long targetJoinIndex,
         Map<Address, Long> incarnations,
         int term,
-        Payload payload)
+        Payload payload,
+        long syncNanos)
         implements Message {
     @Override
     public TrafficClass getTrafficClass() {

@@ -18,6 +18,7 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,6 +49,8 @@ final class RaftSession implements RaftExecutor.Listener {
     private final long storeGeneration;
     private final RaftTiming timing;
     private final FailureDetector detector;
+    private final SyncMonitor syncs;
+    private final RaftStoreAdapter raftStore;
     private final RaftExecutor executor;
     private final StateMachineAdapter stateMachine;
     private final RaftNodeAdapter node;
@@ -78,6 +81,8 @@ final class RaftSession implements RaftExecutor.Listener {
         this.timing = new RaftTiming(context.getScheduler());
         this.detector = new FailureDetector(context.getScheduler(), context.config());
         this.executor = new RaftExecutor(context.getScheduler(), this);
+        this.syncs = new SyncMonitor(context.getScheduler());
+        this.raftStore = new RaftStoreAdapter(storage, executor, new CommitInference(this::getNode), syncs);
         this.notifications = new NotificationDelayer(context.getScheduler(), context.rpc()::send);
         this.stateMachine = new StateMachineAdapter(
                 context, storage, executor, this::hasEstablishedLeadership, this::onEntryApplied);
@@ -89,7 +94,7 @@ final class RaftSession implements RaftExecutor.Listener {
                 .setModelFactory(RaftModels.FACTORY)
                 .setTransport(new EnvelopeSender())
                 .setStateMachine(stateMachine)
-                .setStore(new RaftStoreAdapter(storage, executor, new CommitInference(this::getNode)))
+                .setStore(raftStore)
                 .setRandom(RaftTiming.createJitterSource(context.environment().random()))
                 .setClock(timing)
                 .build());
@@ -158,6 +163,7 @@ final class RaftSession implements RaftExecutor.Listener {
                         || envelope.payload() instanceof RaftEnvelope.AppendFailure) {
                     responseTerms.merge(envelope.sender(), envelope.term(), Math::max);
                 }
+                syncs.recordPeer(envelope);
                 receiver.receiveEnvelope(envelope);
             });
         }
@@ -232,7 +238,24 @@ final class RaftSession implements RaftExecutor.Listener {
             return true;
         }
         node.sendHeartbeats();
+        transferLeadershipIfDiskIsSlow();
         return false;
+    }
+
+    private void transferLeadershipIfDiskIsSlow() {
+        Collection<RaftEndpoint> voters = node.getApi().getCommittedMembers().getVotingMembers();
+        List<RaftEndpoint> fasterVoters = voters.stream()
+                .filter(voter -> syncs.isSlowerThan((GroupMember) voter)
+                        && node.findProgress(voter)
+                                .filter(progress -> timing.isRecent(progress.responseMillis()))
+                                .isPresent())
+                .toList();
+        if (!fasterVoters.isEmpty() && !node.isTransferringLeadership()) {
+            LOG.warn("Transferring the leadership to {}, whose disk syncs much faster", fasterVoters.getFirst());
+            // A failed transfer is repeated only after further slow syncs.
+            syncs.clearSamples();
+            var _ = node.getApi().transferLeadership(fasterVoters.getFirst());
+        }
     }
 
     @Override
@@ -326,7 +349,7 @@ final class RaftSession implements RaftExecutor.Listener {
             // A former leader can acknowledge entries that it appended itself and has not synced yet. A sole voter that
             // restarts takes a learner's longer log as proof of its own lost entries, and would wait forever.
             if (payload instanceof RaftEnvelope.AppendSuccess || !node.hasVotingPeers()) {
-                executor.runGuarded(storage::syncChanges);
+                raftStore.flush();
             }
             var target = (GroupMember) endpoint;
             elections.onMessageSent(target, payload);
@@ -336,7 +359,8 @@ final class RaftSession implements RaftExecutor.Listener {
                     target.joinIndex(),
                     storage.getIncarnations(),
                     message.getTerm(),
-                    payload);
+                    payload,
+                    syncs.getMaxSyncNanos());
             notifications.sendEnvelope(target.address(), envelope);
         }
 

@@ -13,8 +13,10 @@ final class RaftStoreAdapter implements RaftStore {
     private final MemberStorage storage;
     private final RaftExecutor executor;
     private final CommitInference commitInference;
+    private final SyncMonitor syncs;
 
-    RaftStoreAdapter(MemberStorage storage, RaftExecutor executor, CommitInference commitInference) {
+    RaftStoreAdapter(MemberStorage storage, RaftExecutor executor, CommitInference commitInference, SyncMonitor syncs) {
+        this.syncs = syncs;
         this.storage = storage;
         this.executor = executor;
         this.commitInference = commitInference;
@@ -53,7 +55,12 @@ final class RaftStoreAdapter implements RaftStore {
 
     @Override
     public void flush() {
-        executor.runGuarded(storage::syncChanges);
+        Runnable sync = () -> executor.runGuarded(storage::syncChanges);
+        if (storage.hasUnsyncedEntries()) {
+            syncs.measureSync(sync);
+        } else {
+            sync.run();
+        }
     }
 
     @Override

@@ -162,7 +162,11 @@ public final class LabelTable {
 
     /// Returns the commit of `preferredTableId`, or else the newest one of a table that is not dropped.
     public Optional<CommittedLoad> findLoad(DatabaseId databaseId, Label label, @Nullable TableId preferredTableId) {
-        List<CommittedLoad> loads = listLoads(databaseId, label);
+        List<CommittedLoad> loads = listLoads(databaseId, label).stream()
+                .filter(load -> preferredTableId == null
+                        || load.tableId().equals(preferredTableId)
+                        || !backups.hasReplaced(preferredTableId, load.tableId()))
+                .toList();
         if (preferredTableId != null
                 && !loads.isEmpty()
                 && label.isDerived()
@@ -254,7 +258,9 @@ public final class LabelTable {
         }
         byte[] key = computeKey(table.getDescriptor().databaseId(), label);
         var commits = new ArrayList<>(readCommits(key));
-        commits.removeIf(commit -> isExpired(commit, store.getLogTimeMillis()));
+        Predicate<CompactRecord> isExpired = commit -> isExpired(commit, store.getLogTimeMillis());
+        commits.stream().filter(isExpired).forEach(backups::unindexCommit);
+        commits.removeIf(isExpired);
         commits.addFirst(new CompactRecord(
                 transactionId,
                 table.getId(),
@@ -319,9 +325,10 @@ public final class LabelTable {
             List<CompactRecord> commits = readCommits(key);
             Predicate<CompactRecord> isExpired = commit -> isExpired(commit, store.getLogTimeMillis());
             writeCommits(key, commits.stream().filter(isExpired.negate()).toList());
-            commits.stream()
-                    .filter(isExpired)
-                    .forEach(commit -> deleteListeners.forEach(listener -> listener.accept(commit.transactionId())));
+            commits.stream().filter(isExpired).forEach(commit -> {
+                backups.unindexCommit(commit);
+                deleteListeners.forEach(listener -> listener.accept(commit.transactionId()));
+            });
         }
     }
 

@@ -3,6 +3,7 @@ package io.cinder.coordinator.transaction;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.label.LabelTable;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.node.NodeRegistry;
@@ -11,6 +12,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.AbortTransaction;
@@ -20,6 +22,7 @@ import io.cinder.protocol.transaction.CreatePartitions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /// Applies the commands of a running load other than its commit: begin, partition creation and abort.
 public final class TransactionCommands {
@@ -38,6 +41,7 @@ public final class TransactionCommands {
     private final LabelTable labels;
     private final OpenTransactions transactions;
     private final Overwrites overwrites;
+    private final TabletDirectory tablets;
 
     public TransactionCommands(
             NodeRegistry nodes,
@@ -45,7 +49,9 @@ public final class TransactionCommands {
             PartitionAllocator allocator,
             LabelTable labels,
             OpenTransactions transactions,
-            Overwrites overwrites) {
+            Overwrites overwrites,
+            TabletDirectory tablets) {
+        this.tablets = tablets;
         this.nodes = nodes;
         this.catalog = catalog;
         this.allocator = allocator;
@@ -152,6 +158,14 @@ public final class TransactionCommands {
         if (!missingKeys.isEmpty()) {
             checkNewPartitions(table, missingKeys.size());
             missingKeys.forEach(key -> allocator.createPartition(table, key));
+        }
+        if (transactions.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
+            Set<Long> temporaryKeys = command.dropsIfUnused() ? Set.copyOf(missingKeys) : Set.of();
+            command.partitionKeys().stream()
+                    .map(key -> table.findPartition(key).orElseThrow())
+                    .filter(partition ->
+                            temporaryKeys.contains(partition.getKey()) || partition.getLastClaimantId() != 0)
+                    .forEach(partition -> tablets.claimPartition(partition, transaction.id()));
         }
         return new CreatePartitions.Response(command.partitionKeys().stream()
                 .map(key -> table.findPartition(key).orElseThrow().toDescriptor())

@@ -22,7 +22,8 @@ final class MajorityBypass extends ForwardingRpc {
                         envelope.targetJoinIndex(),
                         envelope.incarnations(),
                         envelope.term(),
-                        envelope.payload());
+                        envelope.payload(),
+                        envelope.syncNanos());
                 receiver.accept(source, type.cast(copy));
             }
         });

@@ -57,6 +57,17 @@ class SlowMemberTest {
         assertThat(countElections()).isLessThanOrEqualTo(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {150, 400})
+    void replacesLeaderWhoseSlowSyncsEndBeforeHeartbeatTimeout(int syncMillis) {
+        Member slowMember = group.waitForLeader();
+        slowMember.process.setSyncDelay(Duration.ofMillis(syncMillis));
+        commitEntries();
+
+        assertThat(slowMember.log.isLeader()).isFalse();
+        assertThat(countElections()).isOne();
+    }
+
     @Test
     void keepsLeaderWhenMembersGetFifthOfProcessor() {
         group.getMembers().forEach(this::stallRepeatedly);

@@ -19,6 +19,7 @@ import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.storage.segment.EncodedSegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -70,7 +71,7 @@ final class TabletRouter {
         if (missingKeys.isEmpty()) {
             return CompletableFuture.completedFuture(Empty.INSTANCE);
         }
-        newPartitionKeys.addAll(missingKeys);
+        missingKeys.stream().filter(key -> !table.partitions().containsKey(key)).forEach(newPartitionKeys::add);
         int maxCount = context.config().maxNewPartitionCount();
         if (newPartitionKeys.size() > maxCount) {
             return CompletableFuture.failedFuture(new CinderException(
@@ -81,8 +82,8 @@ final class TabletRouter {
         }
         return registration
                 .logBegin()
-                .thenCompose(
-                        _ -> context.callCoordinator(new CreatePartitions(transactionId, List.copyOf(missingKeys))))
+                .thenCompose(_ -> context.callCoordinator(
+                        new CreatePartitions(transactionId, List.copyOf(missingKeys), /* dropsIfUnused= */ true)))
                 .thenAccept(response ->
                         response.partitions().forEach(partition -> newPartitions.put(partition.key(), partition)));
     }
@@ -154,6 +155,12 @@ final class TabletRouter {
 
     private @Nullable PartitionDescriptor findPartition(long key) {
         PartitionSnapshot partition = table.partitions().get(key);
-        return partition != null ? partition.descriptor() : newPartitions.get(key);
+        return partition == null || needsClaim(partition) ? newPartitions.get(key) : partition.descriptor();
+    }
+
+    /// The leader drops a partition without commits, unless an open transaction has named it in [CreatePartitions].
+    private boolean needsClaim(PartitionSnapshot partition) {
+        return table.descriptor().getSchema().partitioning() != null
+                && Arrays.stream(partition.tabletVersions()).allMatch(version -> version == 0);
     }
 }

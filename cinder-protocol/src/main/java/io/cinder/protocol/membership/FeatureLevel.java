@@ -38,6 +38,8 @@ import java.util.Map;
 /// - File loads: `SourceFile.maxChangeTimeNanos`, and fingerprint version 2 with `SubmitFileLoad.version1Fingerprint`.
 /// - Revocations: they cancel backups, restores, and file loads that lose their `FileLoadSpec.sourceScope`.
 /// - Labels: `inputBytes`.
+/// - Restores: `RESTORED_TRANSACTION` records, and `canReplaceTable` of restored tables.
+/// - Unused partitions: `lastClaimantId` of partitions, and `DropUnusedPartitions`.
 /// - The load history: `EraseLoadErrors`.
 /// - The audit log: `BeginAudit.node`.
 /// - Routine loads: `RoutineLoadJob.columnTypes`, `Position.consumedRange`.
@@ -51,6 +53,7 @@ import java.util.Map;
 /// - Files: a node's `scrub` and `scrub-due` files, the fingerprint records of `LogFormat`, and `fingerprint`,
 ///   `roundNumber`, `rowsetsBeforePurge`, `incarnationNumber`, `finishedPasses` and `isUnmergeable` in checkpoints.
 /// - Purges: `previousPassId`, `incarnation` and `continuesPreviousPass` in `PollPurgePass`.
+/// - Hints: `RaftEnvelope.syncNanos`, and `silentNodeIds` in the response to a `Heartbeat`.
 /// - Messages: `clusterId` in `PollPublishes`, `ProbeLeader` and `GetCoordinatorAddresses`;
 ///   `CommittedPosition.epochNonce`; `pendingLossCount` and `epochMillis` in `Heartbeat`; `isSubjectToLaterDelete` in
 ///   `ListRecycleBin`; `nodeEpochMillis` in `SnapshotPoint.AtTime`; `logMessage` in the failure of a request;

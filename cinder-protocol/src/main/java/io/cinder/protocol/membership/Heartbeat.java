@@ -1,6 +1,7 @@
 package io.cinder.protocol.membership;
 
 import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.coordinator.CommittedPosition;
 import io.cinder.protocol.coordinator.LeaderRequest;
@@ -63,11 +64,13 @@ public record Heartbeat(
     /// @param needsAllSizes the last full report went to another leader
     /// @param eventIndex the log index of the newest publish event for the node, or 0 if the leader knows none
     /// @param hasNoRoutineTasks the node need not poll for routine load tasks until a later response clears this
+    /// @param silentNodeIds the nodes whose heartbeats have stopped, but that are not declared dead yet
     public record Response(
             boolean needsAllGaps,
             long metadataVersion,
             @Nullable CommittedPosition position,
             boolean needsAllSizes,
             long eventIndex,
-            boolean hasNoRoutineTasks) {}
+            boolean hasNoRoutineTasks,
+            List<NodeId> silentNodeIds) {}
 }

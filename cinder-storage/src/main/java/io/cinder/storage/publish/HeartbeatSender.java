@@ -116,6 +116,9 @@ public final class HeartbeatSender {
         sending = false;
         acknowledgedSequenceNumber = response.needsAllGaps() ? 0 : sequenceNumber;
         acknowledgedGaps = reportedGaps;
+        response.silentNodeIds().stream()
+                .filter(nodeId -> !nodeId.equals(context.incarnation().nodeId()))
+                .forEach(context.peerHealth()::suspectNode);
         onResponse.accept(response);
         if (response.needsAllSizes()) {
             sizes.startFullReport();
