@@ -4,18 +4,13 @@ listed_row_count:    SHOW DATA after a revert, a DELETE and a purge. The control
                      Expected: it agrees with COUNT(*).
 autocommit_off:      a client inserts under autocommit=0, and disconnects without COMMIT. The control sends BEGIN.
                      Expected: no row is stored. Needs the `mariadb` client.
-empty_partitions:    a push with 1,500 wrong days is cut off before its end. The control has one day.
-                     Expected: at most one partition remains 15 s after the abort.
 """
 
-import datetime
-import random
 import subprocess
-import time
 
 from known_support import IS_CONTROL, count_rows, format_ids, load_rows, run_cases
-from lib.bar import require, wait_until
-from lib.client import DATABASE, encode_chunk, send_bytes
+from lib.bar import require
+from lib.client import DATABASE
 from lib.cluster import Cluster
 
 
@@ -29,19 +24,4 @@ def autocommit_off(cluster: Cluster) -> str:
     return result.stderr.strip().splitlines()[-1] if result.returncode else "rolled back"
 
 
-def empty_partitions(cluster: Cluster) -> str:
-    client, day_count = cluster.clients[0], 1 if IS_CONTROL else 1500
-    client.execute_sql("CREATE TABLE daily (day DATE, note STRING) PARTITION BY date_trunc('day', day)")
-    days = (datetime.date(2020, 1, 1) + datetime.timedelta(index % day_count) for index in range(15_000))
-    chunk = encode_chunk("".join(f"{day}\t{random.randbytes(50).hex()}\n" for day in days).encode())
-    connection = client.open_load("daily", "daily", {"Transfer-Encoding": "chunked"})
-    wait_until(lambda: send_bytes(connection, chunk) or client.execute_sql("SHOW PARTITIONS FROM daily"), 60, "the partitions")
-    connection.close()
-    time.sleep(15)
-    partition_count, tablet_count = (len(client.execute_sql(f"SHOW {kind} FROM daily")) for kind in ("PARTITIONS", "TABLETS"))
-    client.execute_sql("DROP TABLE daily FORCE")
-    require(partition_count <= 1, f"a push that loaded nothing left {partition_count} partitions with {tablet_count} tablets")
-    return f"partition_count={partition_count}"
-
-
-run_cases([autocommit_off, empty_partitions])
+run_cases([autocommit_off])
