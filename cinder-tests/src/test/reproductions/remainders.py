@@ -2,10 +2,11 @@
 
 import subprocess
 import time
+from contextlib import suppress
 import uuid
 
 from known_support import IS_CONTROL, count_rows, load_rows, run_cases, send_transaction_step
-from lib.bar import require
+from lib.bar import BarFailure, require
 from lib.client import DATABASE
 from lib.cluster import Cluster
 
@@ -59,6 +60,18 @@ def short_excerpt(cluster: Cluster) -> str:
     return str(row_count)
 
 
+def rounded_quotient_of_large_double(cluster: Cluster) -> str:
+    client = cluster.clients[0]
+    client.execute_sql("CREATE TABLE operands (whole BIGINT, large DOUBLE, divisor INT)")
+    client.execute_sql("CREATE TABLE quotients (value BIGINT)")
+    load_rows(client, "operands", "operands", b"%d\t%d\t1\n" % (2**60 + 7, 2**60))
+    with suppress(BarFailure):
+        client.execute_sql("INSERT INTO quotients SELECT ROUND((whole - large) / divisor) FROM operands")
+    rows = client.execute_sql("SELECT value FROM quotients")
+    require(rows in ([], [[7]]), f"the table has {rows}, expected 7 or a refusal")
+    return str(rows)
+
+
 def replay_under_new_label(cluster: Cluster) -> str:
     client = cluster.clients[0]
     client.execute_sql("CREATE TABLE replayed (id INT)")
@@ -81,4 +94,4 @@ def abandoned_prepare(cluster: Cluster) -> str:
     return state
 
 
-run_cases([json_key_synonym, lone_grouping_point, row_of_type_names, replaced_user_agent, short_excerpt, replay_under_new_label, abandoned_prepare])
+run_cases([rounded_quotient_of_large_double, json_key_synonym, lone_grouping_point, row_of_type_names, replaced_user_agent, short_excerpt, replay_under_new_label, abandoned_prepare])

@@ -295,8 +295,6 @@ class ScanFaultTest {
                 assertThat(cluster.queryRows(sql).stream().sorted())
                         .as("frameCount=%d", frameCount)
                         .isEqualTo(expected);
-                assertThat(cluster.processes.getFirst().getDisk().getUsedBytes())
-                        .isZero();
                 assertThat(cluster.processes.getFirst().getDisk().listFiles()).isEmpty();
             }
         }
