@@ -4,9 +4,12 @@
 - **Symptom.** After a restored copy was swapped in, batches from after the snapshot got `LABEL_CONFLICT`. A repeated commit by ID
   got `TRANSACTION_NOT_FOUND`.
 - **Cause.** A lookup fell back to the replaced table's commit. Restored labels had no index by transaction ID.
-- **Fix.** A table that is restored from feature level 3 ignores the labels of tables that formerly had its name, and its labels are
-  indexed by their original IDs.
-- **Not covered.** Tables restored before level 3. An ID of level 1 is found only in its negative form, because such IDs repeat
-  between clusters.
-- **Test.** `BackupTest.acceptsResentBatchesInRestoredTableThatReplacedAnother` and `repeatsCommitByIdAfterRestore`.
-- **Cost.** One more stored record for each restored label.
+- **Failed attempt.** A restored table ignored the labels of tables that formerly had its name, and its labels were indexed by their
+  original IDs. Both scripts passed, but an independent test, run by a model, found worse faults, so it was undone:
+  - A resent two-phase transaction aborted, and its commit by label was then confirmed from the replaced table.
+  - A rename from before the backup counted as a replacement, so the retry of an archived table's batch loaded again.
+  - A restored ID was confirmed with any label, and for a load of one phase.
+- **Open.** A fix must record a replacement when it happens, and keep each restored commit's label and kind.
+- **WRONG-44,** from the same test, is open too: after `DROP TABLE ... FORCE` and a restore, the repeated commit of an ID from after
+  the backup succeeds, although the restored table lacks its rows.
+- **Tests.** `manual_resend_after_restore.py`, `operator_restored_commit_by_id.py` and `restore_labels.py`, as expected failures.

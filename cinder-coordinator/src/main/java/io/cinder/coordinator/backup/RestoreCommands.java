@@ -57,9 +57,8 @@ public record RestoreCommands(
     @TypeId(882)
     record CreateRestoredPartitions(long jobId) implements Command<Empty> {}
 
-    /// @param canReplaceTable see [LabelBackups#hasReplaced]; false in entries that earlier releases logged
     @TypeId(883)
-    record CommitRestore(long jobId, boolean canReplaceTable) implements Command<Empty> {}
+    record CommitRestore(long jobId) implements Command<Empty> {}
 
     public void registerHandlers(HandlerRegistry handlers, TransactionCommitter committer) {
         handlers.addDdlCommand(SubmitRestore.class, this::submitRestore);
@@ -67,8 +66,7 @@ public record RestoreCommands(
         handlers.addInternalCommand(
                 CreateRestoredPartitions.class,
                 command -> createPartitions(jobs.getJob(command.jobId()).getDefinition()));
-        handlers.addInternalCommand(
-                CommitRestore.class, command -> commitRestore(jobs.getJob(command.jobId()), command.canReplaceTable()));
+        handlers.addInternalCommand(CommitRestore.class, command -> commitRestore(jobs.getJob(command.jobId())));
         committer.addCondition((_, commit) -> findRepeatedRestore(commit));
     }
 
@@ -178,7 +176,7 @@ public record RestoreCommands(
         return Empty.INSTANCE;
     }
 
-    private void commitRestore(BackupJob job, boolean canReplaceTable) {
+    private void commitRestore(BackupJob job) {
         BackupJobSpec spec = job.getDefinition().spec();
         SnapshotManifest manifest = job.getDefinition().manifest();
         checkDestination(spec, manifest);
@@ -190,7 +188,7 @@ public record RestoreCommands(
         for (int index = 0; index < manifest.tables().size(); index++) {
             TableState table = catalog.getTable(job.getDefinition().tableIds().get(index));
             catalog.activateStagedTable(table, databaseId);
-            labels.addTable(table, manifest, canReplaceTable);
+            labels.addTable(table, manifest);
             routineLoads.restoreJobs(
                     table.getDescriptor(), manifest.tables().get(index).routineLoads(), spec.userName());
         }

@@ -23,7 +23,7 @@ final class RestoreDriver extends CopyDriver {
             return Optional.of(new RestoreCommands.CreateRestoredPartitions(job.getId()));
         }
         return job.getRemainingTaskCount() == 0
-                ? Optional.of(new RestoreCommands.CommitRestore(job.getId(), /* canReplaceTable= */ true))
+                ? Optional.of(new RestoreCommands.CommitRestore(job.getId()))
                 : Optional.empty();
     }
 

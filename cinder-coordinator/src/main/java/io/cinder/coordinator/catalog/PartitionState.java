@@ -156,8 +156,7 @@ public final class PartitionState {
     }
 
     /// Returns the highest ID of the transactions that claimed the partition before its first commit, or 0 if it was
-    /// not
-    /// created by a claim.
+    /// not created by a claim.
     public long getLastClaimantId() {
         return stored.lastClaimantId();
     }

@@ -1,7 +1,5 @@
 package io.cinder.coordinator.label;
 
-import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Longs;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.DeletedLoads;
 import io.cinder.coordinator.catalog.RemovalStatus;
@@ -13,7 +11,6 @@ import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
-import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.backup.BackupLabel;
 import io.cinder.protocol.backup.ReadBackupLabels;
 import io.cinder.protocol.backup.RestoredTransactionIds;
@@ -22,10 +19,8 @@ import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TransactionSet;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -41,14 +36,7 @@ public final class LabelBackups {
     private static final int PAGE_KEY_COUNT = 2_000;
 
     private record RestoredTable(
-            TableId id,
-            DatabaseId databaseId,
-            List<DatabaseId> keyDatabaseIds,
-            Instant snapshotTime,
-            boolean canReplaceTable) {}
-
-    /// The commit of a restored label, keyed by its table and original ID, from feature level 3.
-    private record RestoredTransaction(TransactionId id) {}
+            TableId id, DatabaseId databaseId, List<DatabaseId> keyDatabaseIds, Instant snapshotTime) {}
 
     /// A table of a backup.
     ///
@@ -61,7 +49,6 @@ public final class LabelBackups {
     private final CatalogState catalog;
     private final LabelTable labels;
     private final StoredMap<RestoredTable> storedTables;
-    private final StoredMap<RestoredTransaction> transactionIndex;
     private final List<RestoredTable> tables = new ArrayList<>();
     private final Map<DatabaseId, List<DatabaseId>> keyIdsByDatabase = new HashMap<>();
 
@@ -70,7 +57,6 @@ public final class LabelBackups {
         this.catalog = catalog;
         this.labels = labels;
         storedTables = store.openMap(RecordType.RESTORED_LABELS, RestoredTable.class);
-        transactionIndex = store.openMap(RecordType.RESTORED_TRANSACTION, RestoredTransaction.class);
         storedTables.forEachValue(this::indexTable);
     }
 
@@ -80,13 +66,12 @@ public final class LabelBackups {
     }
 
     /// Lets lookups find the labels of a table that has just left staging.
-    public void addTable(TableState table, SnapshotManifest source, boolean canReplaceTable) {
+    public void addTable(TableState table, SnapshotManifest source) {
         var restored = new RestoredTable(
                 table.getId(),
                 table.getDescriptor().databaseId(),
                 source.labelDatabaseIds(),
-                Instant.ofEpochMilli(source.epochMillis()),
-                canReplaceTable && store.getFeatureLevel() >= FeatureLevel.LEVEL_3);
+                Instant.ofEpochMilli(source.epochMillis()));
         removeDeletedTables();
         storedTables.putValue(table.getId().value(), restored);
         indexTable(restored);
@@ -120,49 +105,6 @@ public final class LabelBackups {
                         && tabletIds.size() == label.partitionKeys().size(),
                 isLevel3 ? label.inputBytes() : 0));
         labels.writeCommits(label.hash(), commits);
-        if (isLevel3) {
-            transactionIndex.putValue(
-                    createIndexKey(tableId, label.transactionId()), new RestoredTransaction(label.transactionId()));
-        }
-    }
-
-    /// Returns the oldest table of the database that was restored with the label of a transaction.
-    ///
-    /// @param id the original ID, or a restored one
-    public Optional<TableId> findTableOfCommit(DatabaseId databaseId, TransactionId id) {
-        return tables.stream()
-                .filter(table -> table.databaseId().equals(databaseId))
-                .map(RestoredTable::id)
-                .filter(tableId -> catalog.findTable(tableId).isPresent()
-                        && transactionIndex
-                                .findValue(createIndexKey(tableId, id))
-                                .isPresent())
-                .min(Comparator.naturalOrder());
-    }
-
-    void unindexCommit(CompactRecord commit) {
-        if (commit.transactionId().value() < 0 && store.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
-            transactionIndex.deleteValue(createIndexKey(commit.tableId(), commit.transactionId()));
-        }
-    }
-
-    private static byte[] createIndexKey(TableId tableId, TransactionId id) {
-        return Bytes.concat(
-                Longs.toByteArray(tableId.value()),
-                Longs.toByteArray(RestoredTransactionIds.getOriginalId(id).value()));
-    }
-
-    /// Returns whether `tableId` is a restored table that has taken a name of `otherId`. Clients then resend batches
-    /// that only the other table has, so its labels must not refuse them.
-    boolean hasReplaced(TableId tableId, TableId otherId) {
-        List<String> formerNames =
-                catalog.getTable(otherId).getDescriptor().definition().listFormerNames();
-        return catalog.findTable(tableId)
-                .filter(table ->
-                        formerNames.contains(table.getDescriptor().getName().toLowerCase(Locale.ROOT)))
-                .flatMap(_ -> storedTables.findValue(tableId.value()))
-                .filter(RestoredTable::canReplaceTable)
-                .isPresent();
     }
 
     /// Reads labels as they were at `logIndex`.

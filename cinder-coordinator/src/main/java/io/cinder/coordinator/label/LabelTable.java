@@ -162,11 +162,7 @@ public final class LabelTable {
 
     /// Returns the commit of `preferredTableId`, or else the newest one of a table that is not dropped.
     public Optional<CommittedLoad> findLoad(DatabaseId databaseId, Label label, @Nullable TableId preferredTableId) {
-        List<CommittedLoad> loads = listLoads(databaseId, label).stream()
-                .filter(load -> preferredTableId == null
-                        || load.tableId().equals(preferredTableId)
-                        || !backups.hasReplaced(preferredTableId, load.tableId()))
-                .toList();
+        List<CommittedLoad> loads = listLoads(databaseId, label);
         if (preferredTableId != null
                 && !loads.isEmpty()
                 && label.isDerived()
@@ -258,9 +254,7 @@ public final class LabelTable {
         }
         byte[] key = computeKey(table.getDescriptor().databaseId(), label);
         var commits = new ArrayList<>(readCommits(key));
-        Predicate<CompactRecord> isExpired = commit -> isExpired(commit, store.getLogTimeMillis());
-        commits.stream().filter(isExpired).forEach(backups::unindexCommit);
-        commits.removeIf(isExpired);
+        commits.removeIf(commit -> isExpired(commit, store.getLogTimeMillis()));
         commits.addFirst(new CompactRecord(
                 transactionId,
                 table.getId(),
@@ -325,10 +319,9 @@ public final class LabelTable {
             List<CompactRecord> commits = readCommits(key);
             Predicate<CompactRecord> isExpired = commit -> isExpired(commit, store.getLogTimeMillis());
             writeCommits(key, commits.stream().filter(isExpired.negate()).toList());
-            commits.stream().filter(isExpired).forEach(commit -> {
-                backups.unindexCommit(commit);
-                deleteListeners.forEach(listener -> listener.accept(commit.transactionId()));
-            });
+            commits.stream()
+                    .filter(isExpired)
+                    .forEach(commit -> deleteListeners.forEach(listener -> listener.accept(commit.transactionId())));
         }
     }
 

@@ -41,7 +41,6 @@ public enum RecordType {
     BACKUP_JOB_STATUS(93, KeyValueStore.Keyspace.STATE),
     RESTORED_LABELS(94, KeyValueStore.Keyspace.STATE),
     REMOVAL_RELEASE(95, KeyValueStore.Keyspace.STATE),
-    RESTORED_TRANSACTION(97, KeyValueStore.Keyspace.HISTORY),
     RECYCLE_BIN_ENTRY(110, KeyValueStore.Keyspace.STATE),
     AUDIT_ENTRY(111, KeyValueStore.Keyspace.STATE),
     RUNNING_STATEMENT(112, KeyValueStore.Keyspace.STATE),

@@ -12,7 +12,6 @@ import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
-import io.cinder.protocol.backup.RestoredTransactionIds;
 import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.TabletManifest;
@@ -36,7 +35,6 @@ public record TransactionStatusReader(
             case TransactionSelector.ById(TransactionId id) ->
                 findStatus(id)
                         .filter(status -> status.databaseId().equals(request.databaseId()))
-                        .or(() -> findRestoredStatus(request.databaseId(), id))
                         .orElseThrow(() -> createNotFoundError(id));
             case TransactionSelector.ByLabel(Label label) ->
                 findLabelHolder(request.databaseId(), label, null)
@@ -73,18 +71,6 @@ public record TransactionStatusReader(
                 .findTransaction(id)
                 .map(this::describeOpen)
                 .or(() -> history.findRecord(id).map(record -> describeRecord(record, null)));
-    }
-
-    /// IDs of feature level 1 count from 1 in every cluster, so only their restored form identifies a transaction.
-    private Optional<TransactionStatus> findRestoredStatus(DatabaseId databaseId, TransactionId id) {
-        boolean isUnambiguous = id.value() < 0
-                || (TransactionIds.isAboveRandomBase(id)
-                        && RestoredTransactionIds.getOriginalId(id).equals(id));
-        return labels.getBackups()
-                .findTableOfCommit(databaseId, id)
-                .filter(_ -> isUnambiguous)
-                .map(tableId -> new TransactionStatus(
-                        id, databaseId, tableId, LabelState.VISIBLE, null, null, null, false, null));
     }
 
     /// The history keeps a two-phase commit for as long as its label, so a load without a record had one phase.

@@ -87,39 +87,6 @@ class BackupTest {
     }
 
     @Test
-    void acceptsResentBatchesInRestoredTableThatReplacedAnother() {
-        pushRow(cluster, database, 1);
-        runJob("BACKUP SNAPSHOT first TO " + database);
-        pushRow(cluster, database, 2);
-        runJob("RESTORE SNAPSHOT first FROM " + database + " ON (sales AS sales_copy)");
-        executeSql("ALTER TABLE sales SWAP WITH sales_copy");
-
-        IntStream.of(1, 2, 2).forEach(id -> pushRow(cluster, database, id));
-
-        assertThat(readIds("sales")).containsExactly("1", "2");
-        assertThat(readIds("sales_copy")).containsExactly("1", "2");
-    }
-
-    @Test
-    void repeatsCommitByIdAfterRestore() {
-        RawRequest push = RawRequest.ofPush(database, "sales", "batch-1", UTF_8.encode("1\n"))
-                .withHeader("two_phase_commit", "true");
-        String id = cluster.sendRequest(0, push).parseJson().path("TxnId").asText();
-        var commit = new RawRequest(
-                "PUT",
-                "/api/" + database + "/_stream_load_2pc",
-                Map.of("txn_operation", "commit", "txn_id", id),
-                UTF_8.encode(""));
-        assertThat(cluster.sendRequest(0, commit).body()).contains("Success");
-        runJob("BACKUP SNAPSHOT first TO " + database);
-        executeSql("DROP DATABASE " + database);
-        runJob("RESTORE SNAPSHOT first FROM " + database);
-
-        assertThat(cluster.sendRequest(0, commit).body()).contains("Success");
-        assertThat(readIds("sales")).containsExactly("1");
-    }
-
-    @Test
     void copiesOnlyChangesAndOmitsRemovedRows() {
         executeSql("INSERT INTO sales VALUES (1), (2), (3)");
         String firstBytes = runJob("BACKUP SNAPSHOT first TO " + database).get("TotalBytes");
