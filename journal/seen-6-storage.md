@@ -21,6 +21,13 @@ can wait for them.
 
 **Failed attempt.** Storing the time of the next scrub in `scrub`, by a task of its own, failed two existing tests.
 
+**Later finds** of an independent test, run by a model:
+
+- Below its reserve, a disk reclaims one file at a time. It selected the same one forever if that had only a corrupt rowset, and so
+  stayed full. It now skips such a file (`FullDiskTest`).
+- LOSS-46 remains for rows that no checkpoint lists as a rowset. If their files are missing at one start and are then put back, the
+  node deletes them: pending parts get no placeholders, and the log position has moved past those files.
+
 ## Read, and left unchanged
 
 | Lead | Result |

@@ -2,6 +2,7 @@ package io.cinder.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.core.id.TabletId;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.Simulation;
@@ -76,6 +77,41 @@ class FullDiskTest {
         fillingDisk.setCapacityBytes(fillingDisk.getUsedBytes() * 100 / 92);
         sharing.simulation.runFor(Duration.ofSeconds(10));
         assertThat(sharing.getStatistics(0).reclaimableBytes()).isZero();
+    }
+
+    @Test
+    void reclaimsOtherFilesOfFullDiskWhileTheSparsestHasACorruptSegment() throws IOException {
+        var sharing = new StorageCluster(41, StorageCluster.SMALL_CONFIG, 30);
+        List<TabletId> tabletIds = sharing.getTabletIds();
+        for (TabletId tabletId : tabletIds) {
+            StorageCluster.Load load = sharing.beginLoad(List.of(tabletId), 1, 400);
+            sharing.prepareLoad(load, 0, 1, 2);
+            sharing.commitLoad(load);
+            sharing.waitUntilSettled();
+        }
+        SimulatedDisk fullDisk = sharing.getNode(0).getDisk();
+        fullDisk.mount().createFile("other").writeFully(0, ByteBuffer.allocate(500_000));
+        sharing.simulation.runFor(Duration.ofSeconds(10));
+        fullDisk.setCapacityBytes(fullDisk.getUsedBytes() + 10_000);
+        sharing.simulation.runFor(Duration.ofSeconds(5));
+        String firstPath = fullDisk.listFiles().stream()
+                .filter(path -> path.endsWith(".segments"))
+                .sorted()
+                .findFirst()
+                .orElseThrow();
+        fullDisk.flipBit(firstPath, 1_000);
+        sharing.simulation.runUntil(() -> sharing.getStatistics(0).gapReplicaCount() == 1);
+
+        // The first file keeps only the corrupt segment, and the others keep half of theirs.
+        for (int index = 1; index < tabletIds.size(); index++) {
+            if (index < 10 || index % 2 == 0) {
+                sharing.coordinator.removeTablet(tabletIds.get(index));
+            }
+        }
+        sharing.simulation.runFor(Duration.ofSeconds(60));
+
+        assertThat(sharing.getStatistics(0).gapReplicaCount()).isZero();
+        assertThat(sharing.getStatistics(0).refusesLoads()).isFalse();
     }
 
     @Test

@@ -111,7 +111,8 @@ public final class FileReclaimer {
                 disk.getDirectory().sealSharedFile(file);
                 if (file.getLiveBytes() > 0
                         && remainingBytes > 0
-                        && (file.getLiveBytes() <= spareBytes || (mayUseReserve && files.isEmpty()))
+                        && (file.getLiveBytes() <= spareBytes
+                                || (mayUseReserve && files.isEmpty() && canRelocateFrom(file)))
                         && file.getLiveBytes() < disk.getMonitor().getUsableBytes()) {
                     files.add(file);
                     remainingBytes -= file.getLiveBytes();
@@ -120,6 +121,11 @@ public final class FileReclaimer {
             }
         }
         return files;
+    }
+
+    /// A file whose only live rowsets are masked would be selected in every pass.
+    private boolean canRelocateFrom(DataFile file) {
+        return !planRelocations(Set.of(file)).isEmpty();
     }
 
     private boolean awaitsRelease(DataFile file) {
