@@ -12,4 +12,4 @@
 
 **Test.** `PushServiceTest.failsWithDiskFullOnlyWhenFullDisksPreventAMajority`.
 
-**Cost.** A restore counts such a failure as lasting, as it does every `DISK_FULL`, instead of waiting as for an outage.
+**Cost.** The new code caused [PROMISE-42](promise-42-full-disks-end-restore.md).

@@ -24,9 +24,9 @@ import java.util.stream.IntStream;
 abstract class CopyDriver extends JobDriver {
     /// Bounds the search for a task whose nodes have a free slot.
     private static final int MAX_SKIPPED_TASK_COUNT = 256;
-    /// Unlike the other retryable codes, these do not end when all nodes are up.
+    /// Unlike the other retryable codes, these do not end when all nodes are up and have space.
     private static final Set<ErrorCode> LASTING_CODES =
-            EnumSet.of(ErrorCode.SOURCE_UNAVAILABLE, ErrorCode.DISK_FULL, ErrorCode.CORRUPT_DATA);
+            EnumSet.of(ErrorCode.SOURCE_UNAVAILABLE, ErrorCode.CORRUPT_DATA);
     /// A damaged backup, a taken snapshot name and a purged snapshot fail on every node.
     private static final Set<ErrorCode> FATAL_CODES =
             EnumSet.of(ErrorCode.MALFORMED_INPUT, ErrorCode.ALREADY_EXISTS, ErrorCode.QUERY_CANCELLED);

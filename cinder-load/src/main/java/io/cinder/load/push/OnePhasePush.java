@@ -123,7 +123,9 @@ final class OnePhasePush extends Push {
                 CinderException failure = CinderException.from(thrown);
                 // Replicas delete the segments of an aborted transaction, and then cannot confirm them.
                 boolean mayHaveLostRace = failure.getCode() == ErrorCode.TRANSACTION_ABORTED
-                        || (isLast && failure.getCode() == ErrorCode.NO_QUORUM);
+                        || (isLast
+                                && (failure.getCode() == ErrorCode.NO_QUORUM
+                                        || failure.getCode() == ErrorCode.DISK_FULL));
                 if (!mayHaveLostRace) {
                     throw failure;
                 }

@@ -111,6 +111,27 @@ class PushServiceTest extends PushTestBase {
     }
 
     @Test
+    void reportsDuplicateWhenDisksAreFullAndAnotherAttemptHasCommitted() {
+        var diskFull = new CinderException(ErrorCode.DISK_FULL, "The disk is full");
+        for (FakeReplica replica : replicas) {
+            replica.onRequest = () -> {
+                boolean isFirstAttempt = replica.requests
+                        .getLast()
+                        .transactionId()
+                        .equals(replica.requests.getFirst().transactionId());
+                replica.sync = isFirstAttempt
+                        ? CompletableFuture.failedFuture(diskFull)
+                        : CompletableFuture.completedFuture(Empty.INSTANCE);
+            };
+        }
+        CompletableFuture<PushReport> firstPush = startPush(3, "label", SMALL_BODY);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(awaitOutcome(startPush(0, "label", SMALL_BODY))).isEqualTo("LOADED");
+        assertThat(awaitOutcome(firstPush)).isEqualTo("DUPLICATE");
+    }
+
+    @Test
     void failsWithNoQuorumWhenTwoReplicasAreDown() {
         processes.get(1).kill();
         processes.get(2).pause();

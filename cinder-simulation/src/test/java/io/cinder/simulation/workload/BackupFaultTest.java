@@ -58,6 +58,30 @@ class BackupFaultTest {
     }
 
     @Test
+    void continuesRestoreWhenFullDisksHaveSpaceAgain() {
+        simulation.await(backups.awaitLastJob());
+        cluster.getNodes()
+                .forEach(node -> node.getProcess()
+                        .getDisk()
+                        .setCapacityBytes(node.getProcess().getDisk().getUsedBytes() / 10));
+        simulation.runFor(Duration.ofSeconds(5));
+        simulation.await(backups.submitRestore("monday", "copy"));
+        simulation.runFor(Duration.ofMinutes(5));
+        assertThat(simulation
+                        .await(cluster.callLeader(new ListBackupJobs()))
+                        .jobs()
+                        .getLast()
+                        .progress()
+                        .rowCount())
+                .isZero();
+        cluster.getNodes().forEach(node -> node.getProcess().getDisk().setCapacityBytes(1L << 30));
+
+        BackupJobStatus job = simulation.await(backups.awaitLastJob());
+        assertThat(job.state()).as(job.reason()).isEqualTo(BackupJobStatus.State.FINISHED);
+        assertThat(job.progress().rowCount()).isEqualTo(1_200);
+    }
+
+    @Test
     void removesReplicasOfCancelledRestore() {
         simulation.await(backups.awaitLastJob());
         long replicaCount = countReplicas();
