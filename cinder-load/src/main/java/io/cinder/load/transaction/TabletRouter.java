@@ -8,6 +8,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.TableSnapshot;
@@ -80,10 +81,11 @@ final class TabletRouter {
                                     + "check the values of the partition column, or split the load")
                             .formatted(newPartitionKeys.size(), maxCount)));
         }
+        boolean dropsIfUnused = context.node().metadata().getCachedCatalog().featureLevel() >= FeatureLevel.LEVEL_3;
         return registration
                 .logBegin()
                 .thenCompose(_ -> context.callCoordinator(
-                        new CreatePartitions(transactionId, List.copyOf(missingKeys), /* dropsIfUnused= */ true)))
+                        new CreatePartitions(transactionId, List.copyOf(missingKeys), dropsIfUnused)))
                 .thenAccept(response ->
                         response.partitions().forEach(partition -> newPartitions.put(partition.key(), partition)));
     }

@@ -38,7 +38,7 @@ import java.util.Map;
 /// - File loads: `SourceFile.maxChangeTimeNanos`, and fingerprint version 2 with `SubmitFileLoad.version1Fingerprint`.
 /// - Revocations: they cancel backups, restores, and file loads that lose their `FileLoadSpec.sourceScope`.
 /// - Labels: `inputBytes`.
-/// - Unused partitions: `lastClaimantId` of partitions, and `DropUnusedPartitions`.
+/// - Unused partitions: `CreatePartitions.dropsIfUnused`, `lastClaimantId` of partitions, and `DropUnusedPartitions`.
 /// - The load history: `EraseLoadErrors`.
 /// - The audit log: `BeginAudit.node`.
 /// - Routine loads: `RoutineLoadJob.columnTypes`, `Position.consumedRange`.
