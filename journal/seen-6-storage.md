@@ -25,8 +25,7 @@ can wait for them.
 
 - Below its reserve, a disk reclaims one file at a time. It selected the same one forever if that had only a corrupt rowset, and so
   stayed full. It now skips such a file (`FullDiskTest`).
-- LOSS-46 remains for rows that no checkpoint lists as a rowset. If their files are missing at one start and are then put back, the
-  node deletes them: pending parts get no placeholders, and the log position has moved past those files.
+- LOSS-46 needed a [second fix](loss-46-files-that-are-put-back.md) for rows that no checkpoint lists as a rowset.
 
 ## Read, and left unchanged
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinder.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,56 @@ class DeletedFilesTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsPreparedPartWhoseMissingFilesAreRestored(boolean isMissingAtStart) throws IOException {
+        var cluster = new StorageCluster(25, StorageCluster.SMALL_CONFIG, 1);
+        StorageCluster.Load load = cluster.beginLoad(cluster.getTabletIds(), 2, 100);
+        cluster.prepareLoad(load, 0);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        SimulatedDisk disk = cluster.getNode(0).getDisk();
+        List<String> paths = moveDataFiles(disk);
+        if (isMissingAtStart) {
+            cluster.restartNode(0);
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.callNode(0, load.createLastPrepare(List.of())).confirmedTablets())
+                .isEmpty();
+
+        restoreDataFiles(disk, paths);
+        cluster.restartNode(0);
+        cluster.commitLoad(load);
+        cluster.assertReadsAreExact(0);
+    }
+
+    /// With many loads, the log continues in files whose numbers the checkpoint does not know.
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6})
+    void replaysLogAfterCheckpointWhenItsMissingFilesAreRestored(int loadCount) throws IOException {
+        var cluster = new StorageCluster(26, StorageCluster.SMALL_CONFIG, 1);
+        cluster.runLoads(1, 100, 0);
+        cluster.getNode(1).kill();
+        cluster.getNode(2).kill();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.runLoads(loadCount, 2000, 0);
+        cluster.getNode(0).kill();
+        SimulatedDisk disk = cluster.getNode(0).getDisk();
+        List<String> paths = moveDataFiles(disk);
+        for (int startCount = 0; startCount < 70; startCount++) {
+            cluster.restartNode(0);
+            cluster.runLoads(1, 100, 0);
+            cluster.simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        for (String path : paths) {
+            restoreDataFiles(disk, List.of(path));
+            cluster.restartNode(0);
+            cluster.simulation.runFor(Duration.ofSeconds(5));
+        }
+        cluster.assertReadsAreExact(0);
+        assertThat(cluster.getStatistics(0).pendingPartCount()).isZero();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"data/.*segments", "data/.*", ".*"})
     void reportsAndRepairsFilesThatAreDeletedUnderRunningNode(String deletedPaths) throws IOException {
         // The default scrub starts only after an hour, and nothing reads the files.
@@ -60,5 +111,21 @@ class DeletedFilesTest {
         cluster.getNode(0).failPower();
         cluster.restartNode(0);
         cluster.assertReadsAreExact(0);
+    }
+
+    private static List<String> moveDataFiles(SimulatedDisk disk) throws IOException {
+        List<String> paths = disk.listFiles().stream()
+                .filter(path -> path.startsWith("data/"))
+                .toList();
+        for (String path : paths) {
+            disk.mount().renameFile(path, path + ".moved");
+        }
+        return paths;
+    }
+
+    private static void restoreDataFiles(SimulatedDisk disk, List<String> paths) throws IOException {
+        for (String path : paths) {
+            disk.mount().renameFile(path + ".moved", path);
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.cinder.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.id.TabletId;
+import io.cinder.core.runtime.DiskFile;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.Simulation;
@@ -128,6 +129,7 @@ class FullDiskTest {
     void deletesAbandonedCopyWithoutSpaceForCheckpoint() throws IOException {
         cluster.getNode(0).kill();
         disk.mount().createFile("data/000000000009.segments").writeFully(0, ByteBuffer.allocate(200_000));
+        removeCheckpointPadding();
         disk.setCapacityBytes(disk.getUsedBytes());
         // The next checkpoint needs another byte for its log index.
         cluster.runLoads(200, 1, 1, 2);
@@ -194,5 +196,13 @@ class FullDiskTest {
         simulation.runUntil(() -> !cluster.getStatistics(0).refusesCopies(), Duration.ofSeconds(10));
         cluster.waitUntilSettled();
         cluster.assertReadsAreExact(0);
+    }
+
+    /// A header of 20 bytes ends with the length of the record, and a checksum follows the record.
+    private void removeCheckpointPadding() throws IOException {
+        for (String path : List.of("checkpoint", "checkpoint.mirror")) {
+            DiskFile file = disk.mount().openFile(path);
+            file.truncate(24L + file.readAllBytes().getInt(16));
+        }
     }
 }

@@ -50,7 +50,8 @@ import java.util.Map;
 /// These need no level, because earlier releases ignore them and their zero values mean the earlier behavior:
 ///
 /// - Files: a node's `scrub` and `scrub-due` files, the fingerprint records of `LogFormat`, and `fingerprint`,
-///   `roundNumber`, `rowsetsBeforePurge`, `incarnationNumber`, `finishedPasses` and `isUnmergeable` in checkpoints.
+///   `roundNumber`, `rowsetsBeforePurge`, `incarnationNumber`, `finishedPasses`, `isUnmergeable` and `unreadLogRanges`
+///   in checkpoints.
 /// - Purges: `previousPassId`, `incarnation` and `continuesPreviousPass` in `PollPurgePass`.
 /// - Hints: `RaftEnvelope.syncNanos`, and `silentNodeIds` in the response to a `Heartbeat`.
 /// - Messages: `clusterId` in `PollPublishes`, `ProbeLeader` and `GetCoordinatorAddresses`;

@@ -11,6 +11,7 @@ import io.cinder.storage.file.FileTable;
 import io.cinder.storage.file.MirroredFile;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.LogPosition;
+import io.cinder.storage.log.LogRange;
 import io.cinder.storage.log.LoggedSegment;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /// @param roundNumber orders the checkpoints of a node's disks that have the same `appliedIndex`
 /// @param incarnationNumber that of the writer; 0 before release 0.3.0
 /// @param finishedPasses see [FinishedPasses]
+/// @param unreadLogRanges ascending, and before `logPosition`; see [RecoveredLog]
 record Checkpoint(
         int epoch,
         long nextFileNumber,
@@ -39,7 +41,8 @@ record Checkpoint(
         long appliedIndex,
         long roundNumber,
         long incarnationNumber,
-        List<PassEntry> finishedPasses) {
+        List<PassEntry> finishedPasses,
+        List<LogRange> unreadLogRanges) {
     static final Comparator<Checkpoint> NEWEST_FIRST = Comparator.comparingInt(Checkpoint::epoch)
             .thenComparingLong(Checkpoint::appliedIndex)
             .thenComparingLong(Checkpoint::roundNumber)
@@ -47,8 +50,11 @@ record Checkpoint(
 
     private static final RecordCodec<Checkpoint> CODEC = RecordCodec.of(Checkpoint.class);
 
+    /// Holds all `unreadLogRanges`, which grow at each start, even on a full disk.
+    private static final int SPARE_BYTES = 2 << 10;
+
     static MirroredFile<Checkpoint> getFile(Disk disk) {
-        return new MirroredFile<>(disk, "checkpoint", CODEC);
+        return new MirroredFile<>(disk, "checkpoint", CODEC, SPARE_BYTES);
     }
 
     /// @param fingerprint 0 for a segment that a release before 0.3.0 has recorded

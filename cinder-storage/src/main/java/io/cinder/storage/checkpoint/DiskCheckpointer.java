@@ -9,6 +9,7 @@ import io.cinder.storage.file.DataFile;
 import io.cinder.storage.file.FileKind;
 import io.cinder.storage.file.MirroredFile;
 import io.cinder.storage.log.LogPosition;
+import io.cinder.storage.log.LogRange;
 import io.cinder.storage.log.LoggedSegment;
 import io.cinder.storage.replica.PendingStore;
 import io.cinder.storage.replica.Replica;
@@ -126,10 +127,11 @@ final class DiskCheckpointer {
 
     private CompletableFuture<?> writeState(long appliedIndex, long roundNumber, List<DataFile> activeFiles) {
         disk.getFileTable().takeChangedTabletIds().forEach(this::captureReplica);
-        List<LoggedSegment> pendingSegments = pending.listSegments(disk);
+        List<LoggedSegment> pendingSegments = pending.listRetainedSegments(disk);
         List<Checkpoint.PassEntry> passEntries = finishedPasses.listEntries();
         long nextFileNumber = disk.getDirectory().getNextFileNumber();
         LogPosition logPosition = disk.getLog().getPosition();
+        List<LogRange> unreadLogRanges = disk.getLog().getUnreadRanges();
         long lastOrphanedFileNumber = orphanedFiles.getLastFileNumber();
         List<DataFile> segmentFiles = activeFiles.stream()
                 .filter(active ->
@@ -152,7 +154,8 @@ final class DiskCheckpointer {
                     appliedIndex,
                     roundNumber,
                     finishedPasses.getIncarnation().number(),
-                    passEntries));
+                    passEntries,
+                    unreadLogRanges));
             return logPosition;
         });
     }

@@ -7,8 +7,9 @@ import io.cinder.storage.file.DiskMonitor;
 import io.cinder.storage.file.MirroredFile;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.LogPosition;
+import io.cinder.storage.log.LogRange;
 import io.cinder.storage.log.LoggedSegment;
-import io.cinder.storage.log.SegmentLog;
+import io.cinder.storage.log.RecoveredLog;
 import io.cinder.storage.replica.PendingStore;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
@@ -27,20 +28,29 @@ import org.slf4j.LoggerFactory;
 
 /// The checkpoint of one disk and the segment log after it, from which a node rebuilds its state. No segment is opened.
 
-record DiskRecovery(
-        StorageDisk disk, Checkpoint checkpoint, List<LoggedSegment> laterSegments, DiskMonitor.Space space) {
+record DiskRecovery(StorageDisk disk, Checkpoint checkpoint, RecoveredLog log, DiskMonitor.Space space) {
     private static final Logger LOG = LoggerFactory.getLogger(DiskRecovery.class);
+
+    /// Exceeds the number of files that a process creates after its last checkpoint.
+    private static final long SKIPPED_FILE_NUMBERS_PER_START = 1_000_000;
+
+    /// Incarnation numbers count the starts of a node, but jump with each cluster epoch.
+    private static final int START_COUNT_MODULUS = 1000;
 
     /// Reads the disk. It blocks.
     ///
     /// @param currentEpoch the epoch of a disk without a checkpoint, which holds no versions
-    static DiskRecovery readDisk(StorageDisk disk, MirroredFile<Checkpoint> file, int currentEpoch) throws IOException {
+    static DiskRecovery readDisk(
+            StorageDisk disk, MirroredFile<Checkpoint> file, int currentEpoch, long incarnationNumber)
+            throws IOException {
         Optional<Checkpoint> recovered = file.recoverRecord();
         if (recovered.isEmpty()) {
             file.renameDamagedCopies();
         }
         DataDirectory directory = disk.getDirectory();
-        directory.open(recovered.map(Checkpoint::nextFileNumber).orElse(1L));
+        directory.open(recovered
+                .map(found -> computeFirstFileNumber(found, incarnationNumber))
+                .orElse(1L));
         long nextFileNumber = directory.getNextFileNumber();
         Checkpoint checkpoint = recovered.orElseGet(() -> new Checkpoint(
                 currentEpoch,
@@ -52,12 +62,22 @@ record DiskRecovery(
                 0,
                 0,
                 0,
+                List.of(),
                 List.of()));
+        List<LogRange> logRanges = new ArrayList<>(checkpoint.unreadLogRanges());
+        logRanges.add(new LogRange(checkpoint.logPosition(), nextFileNumber));
         return new DiskRecovery(
                 disk,
                 checkpoint,
-                SegmentLog.recoverSegments(directory, checkpoint.logPosition()),
+                RecoveredLog.readRanges(directory, logRanges),
                 disk.getMonitor().measureSpace());
+    }
+
+    /// Skips the numbers that any process may have used after `checkpoint`. Their files may be missing now, and would
+    /// overwrite newer ones when they are put back.
+    private static long computeFirstFileNumber(Checkpoint checkpoint, long incarnationNumber) {
+        int startCount = 1 + Math.floorMod(incarnationNumber - checkpoint.incarnationNumber() - 1, START_COUNT_MODULUS);
+        return checkpoint.nextFileNumber() + startCount * SKIPPED_FILE_NUMBERS_PER_START;
     }
 
     int getEpoch() {
@@ -80,12 +100,12 @@ record DiskRecovery(
             }
         }
         restorePendingParts(pending);
-        disk.getLog().start(pending::addSegment);
+        disk.getLog().start(log.unreadRanges(), pending::addSegment);
         LOG.info(
                 "Recovered disk={}: replicaCount={}, pendingSegmentCount={}, epoch={}",
                 disk.getName(),
                 checkpoint.replicas().size(),
-                checkpoint.pendingSegments().size() + laterSegments.size(),
+                checkpoint.pendingSegments().size() + log.segments().size(),
                 checkpoint.epoch());
     }
 
@@ -93,18 +113,17 @@ record DiskRecovery(
     private void restorePendingParts(PendingStore pending) {
         List<LoggedSegment> segments = new ArrayList<>();
         for (Checkpoint.PendingEntry entry : checkpoint.pendingSegments()) {
-            entry.location()
-                    .findSegment(disk.getFileTable())
+            findSegment(entry.location())
                     .map(stored -> new LoggedSegment(entry.part(), entry.segmentIndex(), entry.rowCount(), stored))
                     .ifPresent(segments::add);
         }
-        segments.addAll(laterSegments);
+        segments.addAll(log.segments());
         Multimaps.index(segments, LoggedSegment::part).asMap().forEach((part, copy) -> {
             if (!mapRowCountsByIndex(copy).equals(mapRowCountsByIndex(pending.getSegments(part)))
                     || pending.listDisks(part).size() > 1) {
                 copy.forEach(pending::addSegment);
                 // The previous process may have confirmed them.
-                pending.recordConfirmation(part, copy.size());
+                pending.recordConfirmation(part, mapRowCountsByIndex(copy).size());
             }
         });
     }
@@ -114,12 +133,16 @@ record DiskRecovery(
                 .collect(Collectors.toMap(LoggedSegment::segmentIndex, LoggedSegment::rowCount, (first, _) -> first));
     }
 
+    private Optional<StoredSegment> findSegment(Checkpoint.SegmentEntry location) {
+        disk.getDirectory().addFileIfMissing(location.fileNumber());
+        return location.findSegment(disk.getFileTable());
+    }
+
     private Optional<Rowset> findRowset(TabletId tabletId, Checkpoint.RowsetEntry entry) {
         VersionSet versions = VersionSet.fromArray(entry.versionRanges());
         List<StoredSegment> segments = new ArrayList<>();
         for (Checkpoint.SegmentEntry location : entry.segments()) {
-            disk.getDirectory().addFileIfMissing(location.fileNumber());
-            location.findSegment(disk.getFileTable()).ifPresent(segments::add);
+            findSegment(location).ifPresent(segments::add);
         }
         boolean isTruncated = segments.size() < entry.segments().size();
         if (isTruncated

@@ -34,10 +34,10 @@ final class OrphanedFiles {
 
     void retainFilesThrough(long maxFileNumber) {
         recoveredLastFileNumber = maxFileNumber;
+        lastFileNumber = maxFileNumber;
         for (DataFile file : disk.getFileTable().getFiles()) {
             if (file.getNumber() <= maxFileNumber) {
                 lease.addFile(file);
-                lastFileNumber = file.getNumber();
             }
         }
         if (lastFileNumber > 0) {
@@ -48,7 +48,7 @@ final class OrphanedFiles {
         }
     }
 
-    /// Returns the highest number of a retained file, or 0.
+    /// Returns the number through which files are retained, missing ones included, or 0.
     long getLastFileNumber() {
         return lastFileNumber;
     }

@@ -40,13 +40,15 @@ public final class StorageRecovery {
 
     /// Restores the state on `disks`, and returns the earliest cluster epoch of its versions.
     public CompletableFuture<Integer> recoverState(List<StorageDisk> disks, DiskIdentity identity) {
+        long incarnationNumber =
+                checkpointer.getFinishedPasses().getIncarnation().number();
         for (StorageDisk disk : disks) {
             MirroredFile<Checkpoint> file =
                     checkpointer.getDiskCheckpointer(disk).getFile();
             reads.put(disk, DiskRetries.submitTask(disk.getEnvironment(), "recover disk=" + disk.getName(), () -> {
                 try {
                     new IdentityFile(disk.getEnvironment().disk()).claimDirectory(disk.getName(), identity);
-                    return DiskRecovery.readDisk(disk, file, currentEpoch);
+                    return DiskRecovery.readDisk(disk, file, currentEpoch, incarnationNumber);
                 } catch (IOException | CinderException failure) {
                     failingDisks.add(disk);
                     throw failure;

@@ -213,7 +213,7 @@ public final class FileReclaimer {
     /// A read error may be transient, so only missing bytes remove a segment that may have been acknowledged.
     private void handleUnreadableSegment(LoggedSegment segment, CinderException failure) {
         if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
-            pending.removeCorruptSegment(segment);
+            pending.removeCorruptSegment(segment, failure);
         } else {
             disk.getMonitor().reportFailure("relocate part=" + segment.part(), failure);
         }

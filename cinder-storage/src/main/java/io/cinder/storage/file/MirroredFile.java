@@ -36,12 +36,19 @@ public final class MirroredFile<T> {
     private final Disk disk;
     private final RecordCodec<T> codec;
     private final List<String> paths;
+    private final int spareBytes;
     private final Set<String> durablePaths = new HashSet<>();
     private long generation;
     private int nextCopyIndex;
 
     public MirroredFile(Disk disk, String name, RecordCodec<T> codec) {
+        this(disk, name, codec, /* spareBytes= */ 0);
+    }
+
+    /// @param spareBytes each copy keeps this much padding if there is space, so that it can grow on a full disk
+    public MirroredFile(Disk disk, String name, RecordCodec<T> codec, int spareBytes) {
         this.disk = disk;
+        this.spareBytes = spareBytes;
         this.codec = codec;
         this.paths = List.of(name, name + ".mirror");
     }
@@ -116,12 +123,27 @@ public final class MirroredFile<T> {
             durablePaths.remove(path);
         }
         try (DiskFile file = exists ? disk.openFile(path) : disk.createFile(path)) {
+            long paddedBytes = (long) contents.remaining() + spareBytes;
             file.writeFully(0, contents);
+            if (spareBytes > 0) {
+                padFile(file, paddedBytes);
+            }
             file.sync();
         }
         if (!durablePaths.contains(path)) {
             disk.syncDirectory("");
             durablePaths.add(path);
+        }
+    }
+
+    private static void padFile(DiskFile file, long paddedBytes) {
+        try {
+            long sizeBytes = file.getSizeBytes();
+            if (sizeBytes < paddedBytes) {
+                file.writeFully(sizeBytes, ByteBuffer.allocate(Math.toIntExact(paddedBytes - sizeBytes)));
+            }
+        } catch (IOException failure) {
+            LOG.debug("Cannot extend a copy to paddedBytes={}", paddedBytes, failure);
         }
     }
 

@@ -95,7 +95,7 @@ public final class DeletedFileDetector {
                 disk.getName(),
                 files.getFirst().getPath());
         disk.getMonitor().recordMissingFiles(files.size());
-        pending.removeMissingSegments();
+        pending.maskMissingSegments();
         replicas.maskUnavailableRowsets(replicas.listReplicasIn(files));
     }
 }

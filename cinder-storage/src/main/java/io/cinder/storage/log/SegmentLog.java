@@ -14,7 +14,6 @@ import io.cinder.storage.file.DataDirectory;
 import io.cinder.storage.file.DataFile;
 import io.cinder.storage.file.DiskMonitor;
 import io.cinder.storage.file.FileConfig;
-import io.cinder.storage.file.FileKind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -53,6 +52,7 @@ public final class SegmentLog {
     private boolean writing;
     private @Nullable ActiveFile activeFile;
     private LogPosition position = LogPosition.atStartOf(0);
+    private List<LogRange> unreadRanges = List.of();
 
     public SegmentLog(
             Environment environment,
@@ -70,23 +70,11 @@ public final class SegmentLog {
         this.truncator = new LogTruncator(environment, diskMonitor);
     }
 
-    /// Returns the segments that were logged from `start` on, after making them durable. It blocks.
-    public static List<LoggedSegment> recoverSegments(DataDirectory directory, LogPosition start) throws IOException {
-        List<LoggedSegment> segments = new ArrayList<>();
-        for (DataFile file : directory.getFileTable().getFiles()) {
-            if (file.getKind() == FileKind.LOG && file.getNumber() >= start.fileNumber()) {
-                file.syncRecoveredContents();
-                int startOffset = file.getNumber() == start.fileNumber() ? start.fileOffset() : LogFormat.HEADER_BYTES;
-                segments.addAll(LogFormat.readRecords(file, startOffset));
-            }
-        }
-        return segments;
-    }
-
     /// Continues after all existing files, whose segments the caller has recovered.
     ///
     /// @param onDurable receives each segment once it is durable, before its append completes
-    public void start(Consumer<LoggedSegment> onDurable) {
+    public void start(List<LogRange> unreadRanges, Consumer<LoggedSegment> onDurable) {
+        this.unreadRanges = unreadRanges;
         this.onDurable = onDurable;
         position = LogPosition.atStartOf(directory.getNextFileNumber());
         pool.prepareNextFile();
@@ -95,6 +83,11 @@ public final class SegmentLog {
     /// Returns the position after the last segment that was passed to `onDurable`.
     public LogPosition getPosition() {
         return position;
+    }
+
+    /// See [RecoveredLog].
+    public List<LogRange> getUnreadRanges() {
+        return unreadRanges;
     }
 
     /// Returns the size of the current and the next file, which stay even if they hold no live segment.

@@ -186,7 +186,7 @@ public final class RepairSource {
                     segment.part().tabletId(), segment.segmentIndex(), segment.rowCount(), bytes);
         } catch (CinderException failure) {
             if (failure.getCode() == ErrorCode.CORRUPT_DATA) {
-                scheduler.execute(() -> pending.removeCorruptSegment(segment));
+                scheduler.execute(() -> pending.removeCorruptSegment(segment, failure));
             }
             throw failure;
         }

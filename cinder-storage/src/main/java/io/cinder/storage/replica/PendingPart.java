@@ -21,12 +21,17 @@ public final class PendingPart {
     private final PartId id;
     private final long creationNanos;
     private final LiveList<LoggedSegment> segments;
+
+    /// The segments in missing files. They belong to no copy, but stay in checkpoints, so the files can be put back.
+    private final LiveList<LoggedSegment> maskedSegments;
+
     private int confirmedSegmentCount;
 
     PendingPart(PartId id, long creationNanos) {
         this.id = id;
         this.creationNanos = creationNanos;
         this.segments = new LiveList<>(id.tabletId());
+        this.maskedSegments = new LiveList<>(id.tabletId());
     }
 
     public PartId getId() {
@@ -48,6 +53,10 @@ public final class PendingPart {
     /// Returns the segments of all copies.
     List<LoggedSegment> getSegments() {
         return segments.getEntries();
+    }
+
+    List<LoggedSegment> getMaskedSegments() {
+        return maskedSegments.getEntries();
     }
 
     /// Returns the copy on one disk, by segment index.
@@ -88,8 +97,12 @@ public final class PendingPart {
                 && rowCount == manifest.rowCount();
     }
 
-    /// Returns false if the copy already has a segment with the same index.
+    /// Returns false if the copy already has a segment with the same index, or if the segment starts masked.
     boolean addSegment(LoggedSegment segment) {
+        if (segment.stored().getFile().isMissing()) {
+            maskedSegments.addEntry(segment);
+            return false;
+        }
         boolean isNew = !holdsSegment(segment.getDiskIndex(), segment.segmentIndex());
         if (isNew) {
             segments.addEntry(segment);
@@ -100,6 +113,18 @@ public final class PendingPart {
     /// Returns whether any segment satisfied `filter`.
     boolean removeSegments(Predicate<LoggedSegment> filter) {
         return !segments.removeEntries(filter).isEmpty();
+    }
+
+    /// Returns whether any segment satisfied `filter`.
+    boolean maskSegments(Predicate<LoggedSegment> filter) {
+        List<LoggedSegment> removed = segments.removeEntries(filter);
+        removed.forEach(maskedSegments::addEntry);
+        return !removed.isEmpty();
+    }
+
+    void removeAllSegments() {
+        segments.removeEntries(_ -> true);
+        maskedSegments.removeEntries(_ -> true);
     }
 
     Rowset toRowset(int diskIndex, VersionBinding binding) {

@@ -1,5 +1,6 @@
 package io.cinder.storage.replica;
 
+import io.cinder.core.error.CinderException;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.publish.VersionBinding;
@@ -9,12 +10,15 @@ import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.LoggedSegment;
 import io.cinder.storage.store.SegmentStore;
 import io.cinder.storage.store.StorageDisk;
+import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Holds durable segments until their commit is published, then binds them to its version. The segments and the
@@ -46,10 +50,20 @@ public final class PendingStore {
     }
 
     public List<LoggedSegment> listSegments(StorageDisk disk) {
+        return listSegments(disk, part -> part.getSegments().stream());
+    }
+
+    private List<LoggedSegment> listSegments(StorageDisk disk, Function<PendingPart, Stream<LoggedSegment>> selector) {
         return parts.values().stream()
-                .flatMap(part -> part.getSegments().stream())
+                .flatMap(selector)
                 .filter(segment -> segment.getDiskIndex() == disk.getIndex())
                 .toList();
+    }
+
+    /// Returns the segments to keep across a restart. Masked ones come last, so that recovery prefers a newer copy.
+    public List<LoggedSegment> listRetainedSegments(StorageDisk disk) {
+        return listSegments(
+                disk, part -> Stream.concat(part.getSegments().stream(), part.getMaskedSegments().stream()));
     }
 
     /// Returns one copy of each segment of a part that an online disk has, by ascending segment index.
@@ -95,11 +109,8 @@ public final class PendingStore {
         }
     }
 
-    /// Adds a durable segment. It is ignored if its disk already has it, or its file has been deleted.
+    /// Adds a durable segment. It is ignored if its disk already has it, and masked if its file is missing.
     public void addSegment(LoggedSegment segment) {
-        if (segment.stored().getFile().isMissing()) {
-            return;
-        }
         PendingPart part = parts.computeIfAbsent(segment.part(), id -> new PendingPart(id, scheduler.getNanoTime()));
         if (!part.addSegment(segment)) {
             return;
@@ -141,17 +152,20 @@ public final class PendingStore {
     }
 
     /// Forgets a segment whose bytes are corrupt, so that the part is not confirmed again without a new copy.
-    public void removeCorruptSegment(LoggedSegment segment) {
+    ///
+    /// @param failure that of the read; if the file is missing, the segment is only masked
+    public void removeCorruptSegment(LoggedSegment segment, CinderException failure) {
         PendingPart part = parts.get(segment.part());
-        if (part != null && part.removeSegments(segment::equals)) {
+        boolean isMissing = failure.getCause() instanceof NoSuchFileException;
+        if (part != null && (isMissing ? part.maskSegments(segment::equals) : part.removeSegments(segment::equals))) {
             lostPartCount++;
         }
     }
 
-    /// Forgets the segments whose files have been deleted.
-    public void removeMissingSegments() {
+    /// Masks the segments whose files have been deleted.
+    public void maskMissingSegments() {
         for (PendingPart part : parts.values()) {
-            if (part.removeSegments(segment -> segment.stored().getFile().isMissing())) {
+            if (part.maskSegments(segment -> segment.stored().getFile().isMissing())) {
                 lostPartCount++;
             }
         }
@@ -167,7 +181,7 @@ public final class PendingStore {
     public void removePart(PartId partId) {
         PendingPart part = parts.remove(partId);
         if (part != null) {
-            part.removeSegments(_ -> true);
+            part.removeAllSegments();
         }
     }
 
