@@ -72,6 +72,16 @@ def rounded_quotient_of_large_double(cluster: Cluster) -> str:
     return str(rows)
 
 
+def exact_time_like_double(cluster: Cluster) -> str:
+    client = cluster.clients[0]
+    client.execute_sql("CREATE TABLE times (value DATETIME(6))")
+    with suppress(BarFailure):
+        client.execute_sql("INSERT INTO times VALUES (FROM_UNIXTIME('1800000000.1428571'))")
+    rows = client.execute_sql("SELECT MICROSECOND(value) FROM times")
+    require(rows == [], f"the table has {rows}, expected a refusal of the exact seventh digit")
+    return str(rows)
+
+
 def replay_under_new_label(cluster: Cluster) -> str:
     client = cluster.clients[0]
     client.execute_sql("CREATE TABLE replayed (id INT)")
@@ -94,4 +104,4 @@ def abandoned_prepare(cluster: Cluster) -> str:
     return state
 
 
-run_cases([rounded_quotient_of_large_double, json_key_synonym, lone_grouping_point, row_of_type_names, replaced_user_agent, short_excerpt, replay_under_new_label, abandoned_prepare])
+run_cases([rounded_quotient_of_large_double, exact_time_like_double, json_key_synonym, lone_grouping_point, row_of_type_names, replaced_user_agent, short_excerpt, replay_under_new_label, abandoned_prepare])

@@ -13,6 +13,9 @@ public final class ExactDoubles {
     /// A double identifies every decimal number of up to this many digits.
     private static final int MAX_DIGIT_COUNT = 15;
 
+    /// This many digits identify every double.
+    private static final int MAX_PRINTED_DIGIT_COUNT = 17;
+
     private static final double MIN_LARGE_MAGNITUDE = 1e15;
 
     private ExactDoubles() {}
@@ -30,6 +33,20 @@ public final class ExactDoubles {
 
     public static boolean hasUncertainIntegerDigits(double value) {
         return isLarge(value) && hasUncertainDigits(value);
+    }
+
+    /// Returns whether `number` has a fraction and is a double printed with 16 or 17 digits, the last of which only
+    /// approximates its binary value.
+    public static boolean isPrintedFraction(BigDecimal number) {
+        BigDecimal digits = number.stripTrailingZeros();
+        if (digits.scale() <= 0
+                || digits.precision() <= MAX_DIGIT_COUNT
+                || digits.precision() > MAX_PRINTED_DIGIT_COUNT) {
+            return false;
+        }
+        // Printers differ in how they round a tie.
+        BigDecimal error = new BigDecimal(digits.doubleValue()).subtract(digits).abs();
+        return error.multiply(BigDecimal.TWO).compareTo(digits.ulp()) <= 0;
     }
 
     /// Returns whether `value` is an integer to which no other integer is rounded.

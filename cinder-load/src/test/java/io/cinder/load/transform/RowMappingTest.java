@@ -327,8 +327,17 @@ class RowMappingTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             1123456000 | from_unixtime(x / 1000000000)              | [[1, null, 1970-01-01T00:00:01.123456]]
             1800000000.1428571 | from_unixtime(x)                   | [[1, null, 2027-01-15T08:00:00.142857]]
-            1800000000142.8571 | from_unixtime(x / 1000)            | [[1, null, 2027-01-15T08:00:00.142857]]
+            1800000000142.8572 | from_unixtime(x / 1000)            | [[1, null, 2027-01-15T08:00:00.142857]]
+            1800000000142.8571 | from_unixtime(x / 1000)            | []
             1800000000.142857143 | from_unixtime(x)                 | []
+            1800000000.1428572 | from_unixtime(x)                   | []
+            1.1234567          | from_unixtime(x)                   | []
+            18000000001428571  | from_unixtime(x / 10000000)        | []
+            1800000000.1428571 | from_unixtime(cast(x AS DECIMAL(17, 7))) | []
+            1800000000.1428572 | ifnull(from_unixtime(x), '2000-01-01')   | []
+            1800000000.1428571 | ifnull(from_unixtime(x), '2000-01-01')   | [[1, null, 2027-01-15T08:00:00.142857]]
+            1800000000.1428571 | from_unixtime(nullif(x, ''))       | [[1, null, 2027-01-15T08:00:00.142857]]
+            ""                 | from_unixtime(x)                   | [[1, null, null]]
             1123456789 | from_unixtime(x / 1000000000)              | []
             1123456789 | from_unixtime(truncate(x / 1000000000, 6)) | [[1, null, 1970-01-01T00:00:01.123456]]
             1123456789 | date(from_unixtime(x / 1000000000))        | [[1, null, 1970-01-01T00:00]]
@@ -337,6 +346,25 @@ class RowMappingTest {
         assertThat(load(WIDE_TABLE, "1," + field, Map.of("columns", "id, x, sold_at = " + expression))
                         .rows())
                 .isEqualTo(rows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1.8e9  | x
+            9e8    | ifnull(x, 0) + 3600
+            1.8e12 | x / 1000
+            1.8e12 | if(x > 1e11, x * 0.001, x)
+            1.8e15 | cast(x AS DOUBLE) / 1e6
+            """)
+    void loadsEveryValueOfADoubleClock(double start, String seconds) {
+        for (int index = 0; index < 20; index++) {
+            String row = "1," + BigDecimal.valueOf(start + index * Math.ulp(start)).toPlainString();
+
+            Outcome outcome =
+                    load(WIDE_TABLE, row, Map.of("columns", "id, x, sold_at = from_unixtime(%s)".formatted(seconds)));
+
+            assertThat(outcome.rejections()).as(row).isEmpty();
+        }
     }
 
     @Test

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Functions of dates and times. [ExpressionBinder] passes the time zone as the last argument to those that need it.
 final class DateFunctions {
-    private static final DataType EPOCH_SECONDS = DataType.ofDecimal(18, 6);
+    static final DataType EPOCH_SECONDS = DataType.ofDecimal(18, 6);
 
     private DateFunctions() {}
 

@@ -105,6 +105,11 @@ public record ExpressionBinder(ZoneId timeZone, Instant currentTime, Mode mode) 
                 DoubleGuard.guardAddend(
                         call.getArgument(0, 2),
                         Tolerances.findConstant(arguments.getLast()).orElseThrow());
+            case RoundingGuard.GUARD_SECONDS ->
+                RoundingGuard.guardSeconds(call.getArgument(0, 2), arguments.getLast(), this);
+            case RoundingGuard.IS_CLOCK_VALUE ->
+                RoundingGuard.bindClockTest(
+                        call.getArgument(0, 2), arguments.getLast().equals(Constant.TRUE), this);
             case "regexp_like" -> bindRegexp(call.function(), call.checkArgumentCount(2, 2));
             case "regexp_replace" -> bindRegexp(call.function(), call.checkArgumentCount(3, 3));
             default -> bindDateForm(call);

@@ -50,6 +50,7 @@ final class FunctionLibrary {
         DateFunctions.registerFunctions(registry);
         ScalarSubqueries.registerFunctions(registry);
         DoubleGuard.registerFunctions(registry);
+        RoundingGuard.registerFunctions(registry);
         BooleanText.registerFunctions(registry);
         return functions.buildOrThrow();
     }

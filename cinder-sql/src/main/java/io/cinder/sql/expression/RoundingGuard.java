@@ -1,55 +1,69 @@
 package io.cinder.sql.expression;
 
 import io.cinder.core.schema.DataType;
-import java.util.ArrayList;
+import io.cinder.core.schema.ExactDoubles;
 import java.util.List;
-import java.util.Set;
 
-/// Makes a stored DATETIME fail where `FROM_UNIXTIME` would round nanoseconds to microseconds. A time that is only
-/// formatted, truncated or compared may still round. It also guards the quotients of views.
-///
-/// It adds only calls that the replicas of every release evaluate.
+/// Makes a stored value fail where it would be rounded: the argument of `FROM_UNIXTIME`, and the quotient of a view.
 public final class RoundingGuard {
     public static final String VIEW_COLUMN_CAUSE = "a column of the view is rounded; ROUND it to store it";
 
-    /// The functions whose result keeps the fraction of a DATETIME argument.
-    private static final Set<String> PRESERVING_FUNCTIONS =
-            Set.of("case", "coalesce", "least", "greatest", "convert_tz", "timestampadd");
+    /// The calls of a logical plan that stand for [#guardSeconds] and [#bindClockTest].
+    public static final String GUARD_SECONDS = "$guard_seconds";
+
+    public static final String IS_CLOCK_VALUE = "$is_clock_value";
+
+    private static final String IS_PRINTED_FRACTION = "$is_printed_fraction" + ChangedFunctions.CORRECTED_SUFFIX;
+    private static final String SECONDS_CAUSE =
+            "the argument of FROM_UNIXTIME has more than 6 fractional digits; ROUND or TRUNCATE it";
 
     /// The seconds of a clock, as a DOUBLE, are written with a seventh fractional digit, which that type cannot
     /// resolve.
-    private static final int MAX_FRACTION_DIGIT_COUNT = 7;
+    private static final DataType CLOCK_SECONDS = DataType.ofDecimal(19, 7);
 
     private RoundingGuard() {}
 
-    public static Expression guardResult(Expression expression, ExpressionBinder binder) {
-        if (!(expression instanceof Expression.Call call) || !call.type().equals(DataType.DATETIME)) {
-            return expression;
-        }
-        List<Expression> arguments = new ArrayList<>(call.arguments());
-        if (call.function().equals("from_unixtime")) {
-            arguments.set(0, guardCast(arguments.getFirst(), binder));
-        } else if (PRESERVING_FUNCTIONS.contains(call.function())) {
-            arguments.replaceAll(argument -> guardResult(argument, binder));
-        }
-        return new Expression.Call(call.function(), List.copyOf(arguments), call.type());
+    static void registerFunctions(FunctionLibrary.Registry registry) {
+        registry.addFunction(
+                IS_PRINTED_FRACTION,
+                DataType.BOOLEAN,
+                List.of(TypeRules.UNBOUNDED_DECIMAL),
+                row -> ExactDoubles.isPrintedFraction(row.getDecimal(0)));
     }
 
-    private static Expression guardCast(Expression seconds, ExpressionBinder binder) {
-        if (!(seconds instanceof Expression.Call cast) || !Coercions.isCast(cast)) {
-            return seconds;
+    /// Converts `seconds` to microsecond precision, and fails if that rounds more than the last digit of a DOUBLE.
+    ///
+    /// @param hasClockOperand whether `seconds` is computed from a value that passes [#bindClockTest]
+    static Expression guardSeconds(Expression seconds, Expression hasClockOperand, ExpressionBinder binder) {
+        Expression rounded = Coercions.castExpression(seconds, DateFunctions.EPOCH_SECONDS);
+        DataType type = seconds.type();
+        if (TypeRules.isTemporal(type)
+                || (TypeRules.isExact(type) && type.scale() <= rounded.type().scale())) {
+            return rounded;
         }
-        Expression source = cast.arguments().getFirst();
-        if (TypeRules.isExact(source.type()) && source.type().scale() <= MAX_FRACTION_DIGIT_COUNT) {
-            return seconds;
-        }
-        String cause = "the argument of FROM_UNIXTIME has more than %d fractional digits; ROUND or TRUNCATE it"
-                .formatted(MAX_FRACTION_DIGIT_COUNT);
-        var tolerated = new Expression.Call(
-                cast.function(),
-                cast.arguments(),
-                DataType.ofDecimal(cast.type().precision() + 1, MAX_FRACTION_DIGIT_COUNT));
-        return createGuard(binder.bindCall("<>", tolerated, source), cause, cast, binder);
+        Expression isClockValue = TypeRules.isFloatingPoint(type)
+                ? bindClockTest(seconds, /* isLiteral= */ false, binder)
+                : hasClockOperand;
+        Expression isArtifact = binder.bindCall(
+                "case",
+                binder.bindCall("=", Coercions.castExpression(seconds, CLOCK_SECONDS), seconds),
+                isClockValue,
+                Expression.Constant.of(false));
+        Expression losesDigits = binder.bindCall(
+                "case",
+                binder.bindCall("<>", rounded, seconds),
+                binder.bindCall("is not true", isArtifact),
+                Expression.Constant.of(false));
+        return createGuard(losesDigits, SECONDS_CAUSE, rounded, binder);
+    }
+
+    /// Returns the test of whether `value` is a DOUBLE, or the text of one, whose last digit is an artifact.
+    ///
+    /// @param isLiteral whether `value` is written in the statement, where a DOUBLE can look like a DECIMAL
+    static Expression bindClockTest(Expression value, boolean isLiteral, ExpressionBinder binder) {
+        return TypeRules.isExact(value.type()) && !isLiteral
+                ? Expression.Constant.of(false)
+                : binder.bindCall(IS_PRINTED_FRACTION, value);
     }
 
     /// Makes the exact value of a view's column fail if it has more digits than the view shows in `visibleType`. They

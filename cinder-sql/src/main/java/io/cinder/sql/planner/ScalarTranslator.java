@@ -12,7 +12,6 @@ import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.Expression.Constant;
 import io.cinder.sql.expression.ExpressionBinder;
 import io.cinder.sql.expression.HexLiterals;
-import io.cinder.sql.expression.RoundingGuard;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -76,8 +75,9 @@ public record ScalarTranslator(
     }
 
     public Expression translateExpression(Scalar node) {
-        Expression expression = translateNode(node);
-        PlanningBudget.checkExpansion(node, expression);
+        Scalar guarded = binder.mode() == ExpressionBinder.Mode.EXACT ? StoredTimes.addGuards(node) : node;
+        Expression expression = translateNode(guarded);
+        PlanningBudget.checkExpansion(guarded, expression);
         ConstantFolder.checkConstants(expression);
         if (expression.type().equals(HexLiterals.TYPE) && binder.mode() != ExpressionBinder.Mode.QUERY) {
             // As a string, 0x31 would be stored in a numeric column as 1.
@@ -85,9 +85,7 @@ public record ScalarTranslator(
                     ErrorCode.INVALID_QUERY,
                     "A hexadecimal literal can be a number or a string here: CAST it to BIGINT or CHAR");
         }
-        return binder.mode() == ExpressionBinder.Mode.EXACT
-                ? RoundingGuard.guardResult(expression, binder)
-                : HexLiterals.resolveLiteral(expression, DataType.STRING);
+        return HexLiterals.resolveLiteral(expression, DataType.STRING);
     }
 
     private Expression translateNode(Scalar node) {

@@ -150,6 +150,35 @@ class InsertTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT FROM_UNIXTIME(exact_seconds) FROM source       | fractional digits
+            SELECT FROM_UNIXTIME(text_seconds) FROM source        | fractional digits
+            SELECT FROM_UNIXTIME(double_seconds) FROM source      | 142857
+            SELECT FROM_UNIXTIME(ROUND(exact_seconds, 6)) FROM source | 142857
+            VALUES (FROM_UNIXTIME(1800000000.1428572))            | fractional digits
+            VALUES (FROM_UNIXTIME('1800000000.142857143'))        | fractional digits
+            VALUES (FROM_UNIXTIME(1.1234567e0))                   | fractional digits
+            VALUES (FROM_UNIXTIME(1800000000.1428571))            | 142857
+            VALUES (FROM_UNIXTIME(1800000000.1428571e0))          | 142857
+            VALUES (FROM_UNIXTIME(1800000000142.8572e0 / 1000))   | 142857
+            VALUES (FROM_UNIXTIME(1800000000.142857000))          | 142857
+            """)
+    void roundsOnlyTheSecondsOfADoubleClock(String rows, String expected) {
+        executeSql("CREATE TABLE source (exact_seconds DECIMAL(17,7), text_seconds STRING, double_seconds DOUBLE)");
+        executeSql("INSERT INTO source VALUES (1800000000.1428571, '1800000000.1428572', 1800000000.1428571)");
+        executeSql("CREATE TABLE target (sold_at DATETIME(6))");
+
+        String answer = executeSql("INSERT INTO target " + rows);
+
+        List<String> storedRows = cluster.queryRows(database, "SELECT MICROSECOND(sold_at) FROM target");
+        if (storedRows.isEmpty()) {
+            assertThat(answer).contains("FROM_UNIXTIME", expected);
+        } else {
+            assertThat(storedRows).containsExactly(expected);
+        }
+    }
+
     @Test
     void createsNoTableWithChangedDigits() {
         assertThat(executeSql("CREATE TABLE target AS SELECT CAST(POWER(2, 60) AS BIGINT) id"))
