@@ -26,6 +26,9 @@ An independent test of that change, run by a model, paused a job on an intact lo
 `delete.retention.ms` was then raised. The key now stores the setting from the start of its reader, which costs one request, and the
 lower value counts (`KafkaEventLogTest.requiresNoSuccessorAfterTombstoneRetentionWasRaised`).
 
+A review of feature levels found that `ReportJobError` carried the range below level 3. Its handler compares only offsets, so no
+state diverged. It now omits the range, as commits do (`TaskContextTest`).
+
 **What remains, and why.**
 
 - *A false pause.* The setting is lowered, the last loaded key's tombstone expires before the job reads it, and the setting is restored.
