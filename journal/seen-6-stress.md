@@ -9,7 +9,7 @@
 | Raising `replication_num` may ignore the limit of replicas | Run | The check ignored the replicas that earlier statements had yet to add. A precondition now counts them, in one pass over all tablets (`StripeTest.countsPendingReplicasAgainstClusterLimit`). New partitions are still checked only against existing replicas |
 | `BindingReleaser` decodes 4,000 records of any width at once | Run | True. A pass now also ends at 200,000 bindings (`PublishTest.releasesWideCommitsInSeveralPasses`). An exhausted heap was not reproduced |
 | `RowGroupQueue.DiskQueue.isEmpty` is quadratic in tablets | Read | True, and only slow. Unchanged |
-| A record 100 bytes above 16 MiB loaded | Read | The limit applies to the incomplete record after each chunk, so a record that ends in the next chunk loads whole. Unchanged. One of exactly 16 MiB was refused if a chunk ended just before its delimiter, which is fixed (`CsvTest.acceptsRecordOfMaximumSizeWhoseDelimiterArrivesLater`), but not for a chunk that ends inside a delimiter |
+| A record 100 bytes above 16 MiB loaded | Read | The limit applies to the incomplete record after each chunk, so a record that ends in the next chunk loads whole. Unchanged. One of exactly 16 MiB was refused if a chunk ended just before its delimiter, which is fixed (`CsvTest.acceptsRecordOfMaximumSizeWhoseDelimiterArrivesLater`). A chunk that ended inside a delimiter such as CR LF still caused that, because the start of the delimiter counted as part of the record. An incomplete record now has a margin of 1 KiB, which also covers a byte order mark and the comma before a JSON object (`acceptsRecordOfMaximumSizeWhenInputPausesWithinItsDelimiter`) |
 
 Not tried: the limits that the test did not reach, long leak runs, blind retries of 50 MB under faults, stalled TLS uploads, and
 long constants through Kafka and file loads.

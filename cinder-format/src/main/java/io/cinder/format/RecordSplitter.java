@@ -11,6 +11,10 @@ public final class RecordSplitter {
     /// Holds several strings of the maximum size, and bounds the memory that a missing closing quote can take.
     public static final int MAX_RECORD_BYTES = 16 << 20;
 
+    /// Adds a margin for the bytes around an incomplete record: a byte order mark, the start of a line delimiter, or
+    /// the comma and indentation before a JSON object.
+    public static final int MAX_INCOMPLETE_BYTES = MAX_RECORD_BYTES + 1024;
+
     private final InputPlan plan;
     private final TextFormat.BoundaryFinder finder;
     private boolean atInputStart;
@@ -40,7 +44,7 @@ public final class RecordSplitter {
                 return new InputChunk(plan, buffer, start, records);
             }
         }
-        if (end - start > MAX_RECORD_BYTES) {
+        if (end - start > MAX_INCOMPLETE_BYTES) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The line or record that starts with '%s' exceeds the limit of %d bytes; check line_delimiter, and look for an unclosed quote or bracket"

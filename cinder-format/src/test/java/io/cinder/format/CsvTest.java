@@ -200,6 +200,18 @@ class CsvTest {
     }
 
     @Test
+    void acceptsRecordOfMaximumSizeWhenInputPausesWithinItsDelimiter() {
+        for (String delimiter : List.of("\r\n", "<end>")) {
+            byte[] input = ("a".repeat(RecordSplitter.MAX_RECORD_BYTES) + delimiter + "b" + delimiter).getBytes(UTF_8);
+            ParsedInput parsed = parse(
+                    createPlan(STRINGS.subList(0, 1), "line_delimiter=" + delimiter),
+                    input,
+                    RecordSplitter.MAX_RECORD_BYTES + delimiter.length() - 1);
+            assertThat(parsed.rows().getLast()).containsExactly("b");
+        }
+    }
+
+    @Test
     void refusesARecordBeyondTheSizeLimit() {
         byte[] input = ("1,\"" + "a\n".repeat(RecordSplitter.MAX_RECORD_BYTES)).getBytes(UTF_8);
         assertThatThrownBy(() -> parse(createPlan(COLUMNS), input, 8 << 20))

@@ -33,7 +33,7 @@ final class CsvRecordScanner implements RecordScanner {
         System.arraycopy(bytes, 0, buffer, bufferedBytes, length);
         bufferedBytes += length;
         // The node refuses a longer record.
-        scanRecords(bufferedBytes > RecordSplitter.MAX_RECORD_BYTES + length);
+        scanRecords(bufferedBytes > RecordSplitter.MAX_INCOMPLETE_BYTES + length);
     }
 
     @Override
