@@ -41,6 +41,25 @@ when it is cancelled.
 
 **Cost.** Pushes with the same expressions, and each Kafka job, run up to two tasks fewer at once.
 
-**Remains.** Loads with two different slow expressions still delay other pushes with expressions, and Kafka loads. So does one
-on a node with only two workspaces. Large slow pushes also hold the admission of their user and table, and that of backlogs. A
-slow file load delays other file loads.
+## Several slow expressions
+
+**Cause.** Loads with two different slow expressions, or with one on a node of two workspaces, held every workspace that a Kafka
+load or a push with an expression may use.
+
+**Fix.** Preemption, which was rejected above, is possible after all: a push keeps a copy of its chunk's records, and a Kafka task
+still has its batch. Expressions are slow while an unfinished task with them has run for those 500 ms. Their tasks keep half of the
+workspaces, so that they progress under any traffic. When another task waits, `TaskQueue` restarts one of those beyond that half.
+
+**Rejected.** A fixed share for slow tasks: a chunk that overran once, as in a pause of the process, would wait for their timeouts
+on an idle node.
+
+**Test.** `TaskQueueTest.runsOtherTasksWhenSlowOnesHaveAllWorkspacesForExpressions` and
+`LoadPipelineTest.loadsEachRowOnceWhenTasksArePreempted`. Beside 16 pushes with different slow expressions, in one run on a busy
+machine, a Kafka record took 3 s instead of 40 s, and the pushes 55 s instead of 58 s.
+
+**Cost.** A preempted task repeats its work on one chunk. Each new slow expression holds a workspace for 500 ms before it is known
+to be slow.
+
+**Remains.** A slow file load delays other file loads (`known_slow_loads.py file_load`): the coordinator assigns their slots, and
+never takes one back. A task of a Parquet push is not preempted, and such tasks can hold half of the workspaces. Large slow pushes
+also hold the admission of their user and table, and that of backlogs.

@@ -3,6 +3,7 @@ package io.cinder.format;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.cinder.format.scan.ByteMasks;
+import java.util.Arrays;
 
 /// A range of whole records in the caller's buffer, with all that is needed to parse it independently. Immutable.
 public final class InputChunk {
@@ -31,6 +32,11 @@ public final class InputChunk {
 
     public int end() {
         return records.end();
+    }
+
+    /// Returns an equal chunk with a buffer of its own, which ends after the padding.
+    public InputChunk copyChunk() {
+        return new InputChunk(plan, Arrays.copyOf(buffer, end() + PADDING_BYTES), start, records);
     }
 
     InputPlan plan() {

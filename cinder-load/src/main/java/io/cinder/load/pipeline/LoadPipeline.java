@@ -5,6 +5,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
+import io.cinder.format.InputChunk;
 import io.cinder.format.InputFormat;
 import io.cinder.format.InputOptions;
 import io.cinder.load.admission.FlowKey;
@@ -55,8 +56,9 @@ public final class LoadPipeline {
 
     private record Target(RowEncoder encoder, RowCounters counters, SegmentBuffer segments) {}
 
+    /// @param copiedBytes the input that was charged at a preemption
     private record TaskResult(
-            StreamReader.Step step, @Nullable EncodedChunk encodedChunk) {}
+            StreamReader.Step step, @Nullable EncodedChunk encodedChunk, long copiedBytes) {}
 
     private record Task(
             long index, ReservedPart input, long grantedBytes, TaskQueue.Submission<TaskResult> submission) {
@@ -272,10 +274,11 @@ public final class LoadPipeline {
         account.addBytes(hasMoreOutput ? chunkBytes : 0);
         long taskIndex = startedTaskCount++;
         RowEncoder encoder = target == null ? null : target.encoder();
+        var work = new ChunkWork(taskIndex, next.part(), encoder);
         Function<TaskWorkspace, TaskResult> task = workspace -> {
             long startNanos = context.scheduler().getNanoTime();
             try {
-                return runTask(taskIndex, next.part(), encoder, workspace);
+                return work.runTask(workspace);
             } finally {
                 taskNanos.addAndGet(context.scheduler().getNanoTime() - startNanos);
             }
@@ -290,20 +293,63 @@ public final class LoadPipeline {
         Futures.addCallback(submission.result(), context.scheduler(), _ -> consumeResults(), _ -> consumeResults());
     }
 
-    /// Runs on a worker.
-    private TaskResult runTask(long taskIndex, InputPart part, @Nullable RowEncoder encoder, TaskWorkspace workspace) {
-        workspace.setCancellation(result::isDone);
-        StreamReader.Step step = reader.readPart(part, encoder, workspace);
-        if (step.encoding() == null) {
-            return new TaskResult(step, null);
+    /// Runs on a worker, and again after each preemption. Only the first run uses the reader.
+    private final class ChunkWork {
+        private final long taskIndex;
+        private final InputPart part;
+        private final @Nullable RowEncoder encoder;
+        private StreamReader.@Nullable Step retainedStep;
+        private long retainedBytes;
+
+        ChunkWork(long taskIndex, InputPart part, @Nullable RowEncoder encoder) {
+            this.taskIndex = taskIndex;
+            this.part = part;
+            this.encoder = encoder;
         }
-        if (!step.isLast()) {
+
+        TaskResult runTask(TaskWorkspace workspace) {
+            workspace.setCancellation(result::isDone);
+            StreamReader.Step step = retainedStep != null ? retainedStep : readStep(workspace);
+            try {
+                return new TaskResult(
+                        step, step.encoding() == null ? null : step.encoding().encodeRows(workspace), retainedBytes);
+            } catch (TaskQueue.PreemptionException preemption) {
+                if (retainedStep == null) {
+                    retainedStep = retainStep(step);
+                }
+                throw preemption;
+            }
+        }
+
+        private StreamReader.Step readStep(TaskWorkspace workspace) {
+            StreamReader.Step step = reader.readPart(part, encoder, workspace);
+            if (step.encoding() != null && !step.isLast()) {
+                context.scheduler().execute(() -> {
+                    releaseReader(taskIndex, step);
+                    advance();
+                });
+            }
+            return step;
+        }
+
+        /// Copies the records out of the workspace, whose buffer may be far larger, and charges the copy.
+        private StreamReader.Step retainStep(StreamReader.Step step) {
+            if (!(step.encoding() instanceof StreamReader.TextEncoding text)) {
+                return step;
+            }
+            InputChunk chunk = text.chunk().copyChunk();
+            retainedBytes = chunk.buffer().length;
             context.scheduler().execute(() -> {
-                releaseReader(taskIndex, step);
-                advance();
+                if (state != State.CLOSED) {
+                    account.addBytes(chunk.buffer().length);
+                }
             });
+            return new StreamReader.Step(
+                    new StreamReader.TextEncoding(text.encoder(), chunk),
+                    step.isLast(),
+                    step.hasMoreOutput(),
+                    step.retainedBytes());
         }
-        return new TaskResult(step, step.encoding().get());
     }
 
     /// Lets the next task use the reader. Only the first call for a task has an effect.
@@ -334,7 +380,7 @@ public final class LoadPipeline {
     private void consumeResult(Task task) {
         TaskResult taskResult = task.result().join();
         boolean isLast = taskResult.step().isLast();
-        account.addBytes(-task.input().reservedBytes());
+        account.addBytes(-task.input().reservedBytes() - taskResult.copiedBytes());
         ticket.addGrantedBytes(-task.grantedBytes());
         if (target != null && taskResult.encodedChunk() != null) {
             writeChunk(target, taskResult.encodedChunk(), isLast);

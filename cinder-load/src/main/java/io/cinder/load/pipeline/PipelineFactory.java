@@ -111,7 +111,8 @@ public final class PipelineFactory {
         }
     }
 
-    /// Runs `task` on a worker, with the scratch memory that pipelines use.
+    /// Runs `task` on a worker, with the scratch memory that pipelines use. If
+    /// [TaskWorkspace#checkNotCancelled] throws, `task` may run again.
     ///
     /// @param expressionKey equal for tasks with the same expressions
     public <T> CompletableFuture<T> submitTask(Object expressionKey, Function<TaskWorkspace, T> task) {

@@ -12,7 +12,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// The sequential steps of a [LoadPipeline]. Workers call it one at a time, in input order.
@@ -23,10 +22,22 @@ final class StreamReader implements Closeable {
     /// The read-ahead of a Parquet reader.
     private static final long PARQUET_READER_BYTES = 16 << 20;
 
+    /// The work of a step that needs no state of the reader.
+    interface Encoding {
+        EncodedChunk encodeRows(TaskWorkspace workspace);
+    }
+
+    record TextEncoding(RowEncoder encoder, InputChunk chunk) implements Encoding {
+        @Override
+        public EncodedChunk encodeRows(TaskWorkspace workspace) {
+            return encoder.encodeChunk(chunk, workspace);
+        }
+    }
+
     /// @param encoding the work that may overlap the next step; null if there are no rows to load
     /// @param hasMoreOutput the next step needs no input
     /// @param retainedBytes the memory that the reader keeps until the next step
-    record Step(@Nullable Supplier<EncodedChunk> encoding, boolean isLast, boolean hasMoreOutput, long retainedBytes) {}
+    record Step(@Nullable Encoding encoding, boolean isLast, boolean hasMoreOutput, long retainedBytes) {}
 
     private final PipelineContext context;
     private final InputFormat format;
@@ -52,7 +63,7 @@ final class StreamReader implements Closeable {
     Step readPart(InputPart part, @Nullable RowEncoder encoder, TaskWorkspace workspace) {
         try {
             if (format == InputFormat.BATCHES) {
-                return readFrames(part, encoder, workspace);
+                return readFrames(part, encoder);
             }
             return parquetChunks == null
                     ? readInput(part, encoder, workspace)
@@ -113,13 +124,13 @@ final class StreamReader implements Closeable {
         }
         InputChunk chunk = step.chunk();
         return new Step(
-                encoder == null || chunk == null ? null : () -> encoder.encodeChunk(chunk, workspace),
+                encoder == null || chunk == null ? null : new TextEncoding(encoder, chunk),
                 step.isLast(),
                 step.hasMoreOutput(),
                 step.retainedBytes());
     }
 
-    private Step readFrames(InputPart part, @Nullable RowEncoder encoder, TaskWorkspace workspace) {
+    private Step readFrames(InputPart part, @Nullable RowEncoder encoder) {
         List<ByteBuffer> frames = part.getBuffers();
         for (ByteBuffer frame : frames) {
             inputBytes += frame.remaining();
@@ -130,12 +141,12 @@ final class StreamReader implements Closeable {
             hasher.addPayload(Longs.toByteArray(rowDigest), 0, Long.BYTES);
         }
         return new Step(
-                encoder == null ? null : () -> encoder.encodeFrames(frames, workspace), part.isLast(), false, 0);
+                encoder == null ? null : workspace -> encoder.encodeFrames(frames, workspace), part.isLast(), false, 0);
     }
 
     private Step readParquetChunk(ParquetChunks chunks, TaskWorkspace workspace) throws IOException {
         EncodedChunk chunk = chunks.hasRemaining() ? chunks.readChunk(workspace) : EncodedChunk.EMPTY;
         return new Step(
-                () -> chunk, !chunks.hasRemaining(), chunks.hasRemaining(), Math.min(inputBytes, PARQUET_READER_BYTES));
+                _ -> chunk, !chunks.hasRemaining(), chunks.hasRemaining(), Math.min(inputBytes, PARQUET_READER_BYTES));
     }
 }

@@ -3,6 +3,8 @@ package io.cinder.load.pipeline;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.memory.MemoryShare;
@@ -11,10 +13,12 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -26,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 /// Tasks of a backlog get a quarter of the workspaces, so that another task seldom waits for one. Tasks that use the
 /// disk get half, so that the others go on while it hangs. An expression can take minutes, so tasks with expressions
 /// leave one workspace to those without, and tasks with the same expressions leave another.
+///
+/// Expressions are *slow* while an unfinished task with them has overrun (see [WorkspacePool]). Tasks with slow
+/// expressions exceed half of the workspaces only while no other task waits. One that arrives *preempts* such a task,
+/// which then runs again from its start. So a task with expressions must be restartable, unless it uses the disk.
 final class TaskQueue {
     /// The size of a workspace, in chunks.
     static final int WORKSPACE_CHUNK_COUNT = 7;
@@ -41,7 +49,29 @@ final class TaskQueue {
         }
     }
 
-    private record WaitingTask(@Nullable Object expressionKey, Runnable start) {}
+    /// Thrown by [TaskWorkspace#checkNotCancelled] in a task that will run again.
+    static final class PreemptionException extends CinderException {
+        private PreemptionException() {
+            super(ErrorCode.OVERLOADED, "The task was preempted");
+        }
+    }
+
+    private static final class Task<T> {
+        final WorkClass workClass;
+        final @Nullable Object expressionKey;
+        final Function<TaskWorkspace, T> function;
+        final CompletableFuture<T> result = new CompletableFuture<>();
+
+        boolean hasOverrun;
+        volatile boolean isOverrunReported;
+        volatile boolean isPreempted;
+
+        Task(WorkClass workClass, @Nullable Object expressionKey, Function<TaskWorkspace, T> function) {
+            this.workClass = workClass;
+            this.expressionKey = expressionKey;
+            this.function = function;
+        }
+    }
 
     private final Scheduler scheduler;
     private final WorkspacePool workspaces;
@@ -49,9 +79,14 @@ final class TaskQueue {
     private final MemoryReservation reservation;
     private final long workspaceBytes;
     private final long maxRunningCount;
-    private final Map<WorkClass, Queue<WaitingTask>> queues = new EnumMap<>(WorkClass.class);
+    private final Map<WorkClass, Deque<Task<?>>> queues = new EnumMap<>(WorkClass.class);
     private final Multiset<WorkClass> runningTasks = EnumMultiset.create(WorkClass.class);
     private final Multiset<Object> runningExpressionKeys = HashMultiset.create();
+    private final Multiset<Object> slowExpressionKeys = HashMultiset.create();
+
+    /// In start order.
+    private final List<Task<?>> runningExpressionTasks = new ArrayList<>();
+
     private final ReentrantLock overdraftLock = new ReentrantLock(/* fair= */ true);
 
     TaskQueue(Environment environment, PipelineConfig config) {
@@ -78,24 +113,66 @@ final class TaskQueue {
     }
 
     <T> Submission<T> queueTask(WorkClass workClass, @Nullable Object expressionKey, Function<TaskWorkspace, T> task) {
-        var result = new CompletableFuture<T>();
-        Runnable start = () -> {
-            addRunningTasks(workClass, expressionKey, 1);
-            Futures.addCallback(
-                    workspaces
-                            .submitTask(workClass, workspace -> runTask(task, workspace))
-                            .whenComplete((_, _) -> {
-                                addRunningTasks(workClass, expressionKey, -1);
-                                startTasks();
-                            }),
-                    scheduler,
-                    result::complete,
-                    result::completeExceptionally);
-        };
-        var waiting = new WaitingTask(expressionKey, start);
-        getQueue(workClass).add(waiting);
+        var queued = new Task<>(workClass, expressionKey, task);
+        getQueue(workClass).add(queued);
         startTasks();
-        return new Submission<>(result, () -> getQueue(workClass).remove(waiting));
+        return new Submission<>(queued.result, () -> getQueue(workClass).remove(queued));
+    }
+
+    private <T> void startTask(Task<T> task) {
+        addRunningTasks(task, 1);
+        Futures.addCallback(
+                workspaces.submitTask(
+                        task.workClass,
+                        workspace -> runTask(task.function, workspace),
+                        hasOverrun -> checkRunningTask(task, hasOverrun)),
+                scheduler,
+                value -> {
+                    endTask(task);
+                    task.result.complete(value);
+                },
+                failure -> {
+                    if (failure instanceof PreemptionException) {
+                        requeueTask(task);
+                    } else {
+                        endTask(task);
+                        task.result.completeExceptionally(failure);
+                    }
+                });
+    }
+
+    /// Runs on the worker of `task`.
+    private void checkRunningTask(Task<?> task, boolean hasOverrun) {
+        if (task.isPreempted) {
+            throw new PreemptionException();
+        }
+        if (hasOverrun && !task.isOverrunReported) {
+            task.isOverrunReported = true;
+            scheduler.execute(() -> recordOverrun(task));
+        }
+    }
+
+    private void recordOverrun(Task<?> task) {
+        if (task.expressionKey != null && !task.result.isDone()) {
+            task.hasOverrun = true;
+            slowExpressionKeys.add(task.expressionKey);
+            startTasks();
+        }
+    }
+
+    private void requeueTask(Task<?> task) {
+        addRunningTasks(task, -1);
+        task.isPreempted = false;
+        getQueue(task.workClass).addFirst(task);
+        startTasks();
+    }
+
+    private void endTask(Task<?> task) {
+        addRunningTasks(task, -1);
+        if (task.hasOverrun) {
+            slowExpressionKeys.remove(task.expressionKey);
+        }
+        startTasks();
     }
 
     private <T> T runTask(Function<TaskWorkspace, T> task, TaskWorkspace workspace) {
@@ -106,46 +183,93 @@ final class TaskQueue {
     }
 
     private void startTasks() {
+        startEligibleTasks(getGuaranteedSlowCount());
+        if (slowExpressionKeys.isEmpty()) {
+            return;
+        }
+        if (queues.values().stream().flatMap(Deque::stream).allMatch(this::isSlow)) {
+            startEligibleTasks(maxRunningCount);
+        } else if (countRunningSlowTasks() > getGuaranteedSlowCount()
+                && runningExpressionTasks.stream().noneMatch(task -> task.isPreempted)) {
+            preemptSlowTask();
+        }
+    }
+
+    private void startEligibleTasks(long maxSlowCount) {
         for (WorkClass workClass : START_ORDER) {
-            Queue<WaitingTask> queue = getQueue(workClass);
+            Deque<Task<?>> queue = getQueue(workClass);
             while (!queue.isEmpty() && hasFreeWorkspace(workClass)) {
-                WaitingTask next = queue.stream()
-                        .filter(this::isWithinExpressionLimits)
+                long slowCount = countRunningSlowTasks();
+                Task<?> next = queue.stream()
+                        .filter(task -> slowCount < maxSlowCount || !isSlow(task))
+                        .filter(task -> isWithinExpressionLimits(task, slowCount))
                         .findFirst()
                         .orElse(null);
                 if (next == null) {
                     break;
                 }
                 queue.remove(next);
-                next.start().run();
+                startTask(next);
             }
         }
     }
 
-    private Queue<WaitingTask> getQueue(WorkClass workClass) {
+    /// Selects the newest task of the expressions with the most tasks, so that the least work is lost.
+    private void preemptSlowTask() {
+        runningExpressionTasks.reversed().stream()
+                .filter(task -> isSlow(task) && !usesDisk(task.workClass))
+                .max(Comparator.comparingInt(task -> runningExpressionKeys.count(task.expressionKey)))
+                .ifPresent(task -> task.isPreempted = true);
+    }
+
+    private boolean isSlow(Task<?> task) {
+        return slowExpressionKeys.contains(task.expressionKey);
+    }
+
+    private long countRunningSlowTasks() {
+        return runningExpressionTasks.stream().filter(this::isSlow).count();
+    }
+
+    private long getGuaranteedSlowCount() {
+        return maxRunningCount / 2;
+    }
+
+    private Deque<Task<?>> getQueue(WorkClass workClass) {
         return queues.computeIfAbsent(workClass, _ -> new ArrayDeque<>());
     }
 
-    private boolean isWithinExpressionLimits(WaitingTask task) {
-        return task.expressionKey() == null
-                || (runningExpressionKeys.size() < maxRunningCount - 1
-                        && runningExpressionKeys.count(task.expressionKey()) < Math.max(1, maxRunningCount - 2));
+    private boolean isWithinExpressionLimits(Task<?> task, long slowCount) {
+        // Of only two workspaces, a slow task keeps one. A task that can be preempted may then use the other.
+        boolean mayUseLastWorkspace =
+                maxRunningCount == 2 && slowCount > 0 && !isSlow(task) && !usesDisk(task.workClass);
+        return task.expressionKey == null
+                || ((mayUseLastWorkspace || runningExpressionKeys.size() < maxRunningCount - 1)
+                        && runningExpressionKeys.count(task.expressionKey) < Math.max(1, maxRunningCount - 2));
+    }
+
+    private static boolean usesDisk(WorkClass workClass) {
+        return workClass == WorkClass.DISK_LOAD || workClass == WorkClass.DISK_BACKLOG;
     }
 
     private boolean hasFreeWorkspace(WorkClass workClass) {
         boolean isBacklog = workClass == WorkClass.BACKLOG || workClass == WorkClass.DISK_BACKLOG;
-        boolean usesDisk = workClass == WorkClass.DISK_LOAD || workClass == WorkClass.DISK_BACKLOG;
         int diskTaskCount = runningTasks.count(WorkClass.DISK_LOAD) + runningTasks.count(WorkClass.DISK_BACKLOG);
         return runningTasks.size() < maxRunningCount
                 && (!isBacklog || runningTasks.count(workClass) < getMaxBacklogCount())
-                && (!usesDisk || diskTaskCount < maxRunningCount / 2);
+                && (!usesDisk(workClass) || diskTaskCount < maxRunningCount / 2);
     }
 
-    private void addRunningTasks(WorkClass workClass, @Nullable Object expressionKey, int deltaCount) {
+    private void addRunningTasks(Task<?> task, int deltaCount) {
+        Object expressionKey = task.expressionKey;
         if (expressionKey != null) {
             runningExpressionKeys.setCount(expressionKey, runningExpressionKeys.count(expressionKey) + deltaCount);
+            if (deltaCount > 0) {
+                runningExpressionTasks.add(task);
+            } else {
+                runningExpressionTasks.remove(task);
+            }
         }
-        runningTasks.setCount(workClass, runningTasks.count(workClass) + deltaCount);
+        runningTasks.setCount(task.workClass, runningTasks.count(task.workClass) + deltaCount);
         reservation.forceAddBytes(deltaCount * workspaceBytes);
     }
 }

@@ -105,7 +105,7 @@ public final class TaskWorkspace {
         isCancelled = condition;
     }
 
-    /// Throws if the load of the current task has ended.
+    /// Throws if the load of the current task has ended, or the task is preempted.
     public void checkNotCancelled() {
         checkOverrun.run();
         if (isCancelled.getAsBoolean()) {

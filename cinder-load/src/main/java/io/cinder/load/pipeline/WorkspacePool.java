@@ -20,6 +20,11 @@ public final class WorkspacePool {
     /// A task that takes longer, because of a slow expression, no longer counts against the threads of its pool.
     private static final long OVERRUN_NANOS = Duration.ofMillis(500).toNanos();
 
+    /// Runs on a task's worker, within each [TaskWorkspace#checkNotCancelled].
+    interface TaskMonitor {
+        void checkTask(boolean hasOverrun);
+    }
+
     private record IdleWorkspace(TaskWorkspace workspace, long lastUseNanos) {}
 
     private final Scheduler scheduler;
@@ -40,6 +45,10 @@ public final class WorkspacePool {
     /// Runs `task` with the most recently used workspace, which is the most likely one to be in a CPU cache. If `task`
     /// throws, its workspace is discarded.
     public <T> CompletableFuture<T> submitTask(WorkClass workClass, Function<TaskWorkspace, T> task) {
+        return submitTask(workClass, task, _ -> {});
+    }
+
+    <T> CompletableFuture<T> submitTask(WorkClass workClass, Function<TaskWorkspace, T> task, TaskMonitor monitor) {
         scheduleEviction();
         long nowNanos = scheduler.getNanoTime();
         return workers.submit(workClass, () -> {
@@ -47,13 +56,16 @@ public final class WorkspacePool {
             TaskWorkspace workspace = idle != null ? idle.workspace() : new TaskWorkspace(chunkBytes);
             long startNanos = scheduler.getNanoTime();
             workspace.setOverrunCheck(() -> {
-                if (scheduler.getNanoTime() - startNanos >= OVERRUN_NANOS) {
+                boolean hasOverrun = scheduler.getNanoTime() - startNanos >= OVERRUN_NANOS;
+                if (hasOverrun) {
                     workers.detachCurrentTask();
                 }
+                monitor.checkTask(hasOverrun);
             });
             T result = task.apply(workspace);
             if (workspace.isReusable()) {
                 workspace.setCancellation(() -> false);
+                workspace.setOverrunCheck(() -> {});
                 idleWorkspaces.addFirst(new IdleWorkspace(workspace, nowNanos));
             }
             return result;

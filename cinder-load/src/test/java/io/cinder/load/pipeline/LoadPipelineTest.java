@@ -11,6 +11,10 @@ import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.runtime.Workers;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
@@ -34,11 +38,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jpountz.lz4.LZ4FrameOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +59,7 @@ class LoadPipelineTest {
     private final Simulation simulation = new Simulation(7);
     private final SimulatedProcess process = simulation.addProcess("node");
     private final List<Load> loads = new ArrayList<>();
+    private FlowKey flowKey = FLOW;
     private TableDefinition table = TestRows.TABLE;
     private PipelineFactory pipelines = createFactory(CHUNK_BYTES, Long.MAX_VALUE);
     private CompletableFuture<Empty> sinkReadiness = CompletableFuture.completedFuture(Empty.INSTANCE);
@@ -73,8 +80,8 @@ class LoadPipelineTest {
         Load(byte[] body, Map<String, String> options, double maxFilterRatio) {
             upload = new SimulatedUpload(simulation, process.getEnvironment().scheduler(), body);
             counters = new RowCounters(maxFilterRatio);
-            pipeline =
-                    pipelines.createPipeline(FLOW, upload.getQueue(), InputOptions.parse(options, InputDialect.NATIVE));
+            pipeline = pipelines.createPipeline(
+                    flowKey, upload.getQueue(), InputOptions.parse(options, InputDialect.NATIVE));
             result = pipeline.start(() -> pipeline.startParsing(table, Instant.EPOCH, counters, (written, isLast) -> {
                 segments.addAll(written);
                 lastFlags.add(isLast);
@@ -98,6 +105,59 @@ class LoadPipelineTest {
             simulation.runUntil(result::isDone);
             assertThat(lastFlags).doesNotContain(true);
             return CinderException.from(result.exceptionNow());
+        }
+    }
+
+    /// Makes each task overrun at its first check, by a clock that advances with each read within a task.
+    private final class OverrunningWorkers implements Workers {
+        final Environment simulated = process.getEnvironment();
+        boolean isInTask;
+        long taskNanos;
+        int preemptionCount;
+
+        Environment createEnvironment() {
+            Scheduler scheduler = Reflection.newProxy(Scheduler.class, (_, method, arguments) -> {
+                if (isInTask && method.getName().equals("getNanoTime")) {
+                    taskNanos += 1_000_000_000;
+                    return taskNanos;
+                }
+                return method.invoke(simulated.scheduler(), arguments);
+            });
+            return new Environment(
+                    scheduler, this, simulated.disk(), simulated.wallClock(), simulated.random(), simulated.memory());
+        }
+
+        @Override
+        public <T extends @Nullable Object> CompletableFuture<T> submit(WorkClass workClass, Callable<T> task) {
+            // The delays let a task overrun while another has started, but has not yet reached its first check.
+            return waitRandomDelay()
+                    .thenCompose(_ -> runTask(workClass, task))
+                    .thenCompose(value -> waitRandomDelay().thenApply(_ -> value));
+        }
+
+        private CompletableFuture<?> waitRandomDelay() {
+            return Futures.completeAfter(
+                    simulated.scheduler(),
+                    Duration.ofMillis(simulation.getRandom().nextInt(10)));
+        }
+
+        private <T extends @Nullable Object> CompletableFuture<T> runTask(WorkClass workClass, Callable<T> task) {
+            return simulated.workers().submit(workClass, () -> {
+                isInTask = true;
+                try {
+                    return task.call();
+                } catch (TaskQueue.PreemptionException preemption) {
+                    preemptionCount++;
+                    throw preemption;
+                } finally {
+                    isInTask = false;
+                }
+            });
+        }
+
+        @Override
+        public int getParallelism(WorkClass workClass) {
+            return simulated.workers().getParallelism(workClass);
         }
     }
 
@@ -134,6 +194,20 @@ class LoadPipelineTest {
         sinkReadiness.complete(Empty.INSTANCE);
         load.assertLoadsAllRows(200_000);
         assertThat(load.upload.getSentBytes()).isGreaterThan(BUDGET_BYTES);
+    }
+
+    @Test
+    void loadsEachRowOnceWhenTasksArePreempted() {
+        var workers = new OverrunningWorkers();
+        pipelines = createFactory(workers.createEnvironment(), CHUNK_BYTES / 8, Long.MAX_VALUE);
+        byte[] body = TestRows.createCsv(3_000);
+        for (int index = 0; index < 12; index++) {
+            flowKey = new FlowKey("root", "test", "events" + index, FlowKey.SizeClass.UNKNOWN);
+            var _ = new Load(body, Map.of("where", "id > " + (-1 - index % 3)), 0);
+        }
+
+        loads.forEach(load -> load.assertLoadsAllRows(3_000));
+        assertThat(workers.preemptionCount).isPositive();
     }
 
     @Test

@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TaskQueueTest {
     /// Runs each task under a lock, and lets a second pass with each read of the clock.
@@ -39,6 +41,17 @@ class TaskQueueTest {
 
     @Test
     void runsOtherTasksBesideManyWithASlowExpression() {
+        assertRunsOtherTasks(1, 8);
+    }
+
+    /// Two processors give two workspaces.
+    @ParameterizedTest
+    @CsvSource({"2, 8", "20, 8", "1, 2", "3, 2"})
+    void runsOtherTasksWhenSlowOnesHaveAllWorkspacesForExpressions(int slowKeyCount, int processorCount) {
+        assertRunsOtherTasks(slowKeyCount, processorCount);
+    }
+
+    private static void assertRunsOtherTasks(int slowKeyCount, int processorCount) {
         var scheduler = new LockingScheduler();
         Environment simulated = new Simulation(1).addProcess("node").getEnvironment();
         var hasEnded = new AtomicBoolean();
@@ -53,11 +66,11 @@ class TaskQueueTest {
                             simulated.wallClock(),
                             simulated.random(),
                             simulated.memory()),
-                    PipelineConfig.forMachine(1 << 30, 8));
+                    PipelineConfig.forMachine((long) processorCount << 27, processorCount));
             scheduler.execute(() -> {
                 for (int index = 0; index < 20; index++) {
                     slowResults.add(queue.submitTask(
-                            /* isBacklog= */ false, "slow", workspace -> {
+                            /* isBacklog= */ false, "slow" + index % slowKeyCount, workspace -> {
                                 while (!hasEnded.get()) {
                                     workspace.checkNotCancelled();
                                 }
