@@ -29,11 +29,12 @@ lower value counts (`KafkaEventLogTest.requiresNoSuccessorAfterTombstoneRetentio
 A review of feature levels found that `ReportJobError` carried the range below level 3. Its handler compares only offsets, so no
 state diverged. It now omits the range, as commits do (`TaskContextTest`).
 
-**What remains, and why.**
+**What was given up, and why.**
 
 - *A false pause.* The setting is lowered, the last loaded key's tombstone expires before the job reads it, and the setting is restored.
-  Kafka keeps no history of settings, so that log looks like a rewritten one. The message names this cause. Without the check of the key,
-  records would be skipped silently, which is worse.
+  In a second run the setting never changes, but the log is rewritten, with records at those two offsets that compaction then removes for
+  later ones. Kafka keeps no history of settings, so a job that was not running meanwhile gets the same records and settings in both runs.
+  The second has skipped a record and must pause, so the first pauses too. The message names this cause.
 - *The log starts at the position P, with a new batch* (LIMIT-3). Run A: the job loads up to P, a producer sends the batch B, and retention
   deletes all before it. Run B: the job loads up to P, the broker and its metadata are restored, a producer fills the log up to P and then
   sends B, and retention deletes all before it. The topic ID, the leader epochs and the start offset are equal, and the only segment has the

@@ -24,7 +24,13 @@ The length now applies to the label without the suffix.
 
 **Cost.** One more label lookup for such a label.
 
-**Remains.** Take a connector whose first attempt never arrived, and whose retry `_1` committed without a response. Its `_2`
-must get `Success` and load nothing. A program with the same library and the label `P_0_TABLE_UUID_n` sends the same bytes for
-two equal batches, so no server can tell them apart. Behind a proxy that replaces `User-Agent`, that run loads twice
-(`remainders.py replaced_user_agent`).
+**Given up: a proxy that replaces `User-Agent`** (`remainders.py replaced_user_agent`). With `L` for `P_0_TABLE_UUID`:
+
+- Run A: the connector's first attempt never arrives, its retry `L_1` commits without a response, and it sends `L_2`. That must
+  load nothing.
+- Run B: a program with the same load options sends two equal batches as `L_1` and `L_2`. Both must load, which is the symptom above.
+
+Behind that proxy a node receives the same requests in both runs, and it cannot know that a response was lost. It follows run B,
+because distinct labels are promised to load, so run A loads twice. Refusing `L_2` helps neither: it fails run B, and it makes the
+job of run A restart and send the batch under a new UUID. Without a proxy, a program that also has the connector's HTTP library is
+taken for run A.

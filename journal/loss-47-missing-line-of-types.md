@@ -18,5 +18,7 @@ types, and none may start like a number.
 
 **Cost.** A line with no types, or of which half are unknown, is refused. The error names the options that skip it.
 
-**Remains.** A first row in which most values are names of types cannot be distinguished from a line of types
-(`remainders.py row_of_type_names`).
+**Given up: a first row in which most values are names of types** (`remainders.py row_of_type_names`). Run A exports the column
+`name` of type `text`, with the row `image`. Run B exports the rows `text` and `image` without types, but declares this format.
+Both send `name\ntext\nimage\n` with the same options to the same table, whose `STRING` column agrees with that type. Run A is valid
+and must load one row, so run B loads one too.

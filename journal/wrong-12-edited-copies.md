@@ -39,14 +39,21 @@ into another cluster had counted as a concurrent rerun, which skips the locks.
 **Cost.** Up to 11 more commits without rows for each file, and one request with about 140 lookups. A file that legitimately
 repeats a run of rows, such as a daily snapshot without a date, needs `--label`.
 
-**What cannot be detected.** To recognize every excerpt of a loaded file is to answer membership for each of its rows, which takes
+**Given up: excerpts.** To recognize every excerpt of a loaded file is to answer membership for each of its rows, which takes
 state in proportion to the rows, and not a bounded number of labels. Even that would not decide it: tables allow equal rows, so
 a copied row and a new equal row are the same input. With 8 samples, a contiguous share `p` of a file is missed with probability
 `(1 - p)^8`. A copy that is both reordered and edited has neither a common run nor the same
 sum; sampling single records instead would refuse unrelated files that share some rows. Parquet is hashed only as a whole, because the command does not decode it.
 Files of earlier releases get the new labels only when a rerun skips them.
 
-**A rename before level 3.** The labels of 0.2.0 hash a name that nothing recorded, and the coordinator keeps only hashes of labels.
-Two designs were rejected. Searching for the file's fingerprint reads every label of the cluster for each new file. Finding the label's
+**Given up: commands on different machines.** A prototype made each file claim its runs before it pushed its rows: it committed a
+label for each run, with the hash of its path as the payload, so that another file got `LABEL_CONFLICT`. That refused the concurrent
+copy. But a claim outlives a load that fails: after a file was rejected for an invalid row, its corrected copy at another path was
+refused too, although the table was empty. A command could release its claims after an error, but not after it is killed. Nor can
+another command take a claim over, because its owner may only be slow, and nothing would stop its commit. A fix is possible, with a
+commit that checks and writes several labels at once. That is a new replicated command, which was not built.
+
+**Open: a rename before level 3.** The labels of 0.2.0 hash a name that nothing recorded, and the coordinator keeps only hashes of labels.
+Two designs were rejected without an attempt. Searching for the file's fingerprint reads every label of the cluster for each new file. Finding the label's
 text by size in the load history also scans for each file, and works only until that history expires.
 `known_load_command.py` shows this case, and that of commands on different machines.
