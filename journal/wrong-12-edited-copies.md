@@ -56,4 +56,5 @@ commit that checks and writes several labels at once. That is a new replicated c
 **Open: a rename before level 3.** The labels of 0.2.0 hash a name that nothing recorded, and the coordinator keeps only hashes of labels.
 Two designs were rejected without an attempt. Searching for the file's fingerprint reads every label of the cluster for each new file. Finding the label's
 text by size in the load history also scans for each file, and works only until that history expires.
+Renaming the table to its earlier name and back after finalizing records that name, and the file is then skipped.
 `known_load_command.py` shows this case, and that of commands on different machines.
