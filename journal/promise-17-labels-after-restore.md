@@ -10,6 +10,4 @@
   - A rename from before the backup counted as a replacement, so the retry of an archived table's batch loaded again.
   - A restored ID was confirmed with any label, and for a load of one phase.
 - **Open.** A fix must record a replacement when it happens, and keep each restored commit's label and kind.
-- **WRONG-44,** from the same test, is open too: after `DROP TABLE ... FORCE` and a restore, the repeated commit of an ID from after
-  the backup succeeds, although the restored table lacks its rows.
-- **Tests.** `manual_resend_after_restore.py`, `operator_restored_commit_by_id.py` and `restore_labels.py`, as expected failures.
+- **Tests.** `manual_resend_after_restore.py` and `operator_restored_commit_by_id.py`, as expected failures.

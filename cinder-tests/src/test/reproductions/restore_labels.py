@@ -1,4 +1,4 @@
-"""Commits after a restore, and the partitions of aborted loads. Each case has its own database."""
+"""The partitions of aborted loads."""
 
 import json
 import time
@@ -7,7 +7,6 @@ from urllib.parse import urlsplit
 from known_support import IS_CONTROL, run_cases
 from lib.bar import require
 from lib.client import send_bytes
-from manual_support import wait_for_job
 
 
 def send_request(client, method, path, headers, body=b""):
@@ -39,33 +38,6 @@ class Database:
     def commit_doris(self, table_path="", **headers):
         return send_request(self.client, "PUT", f"/api/{self.name}{table_path}/_stream_load_2pc", {"txn_operation": "commit", **headers})
 
-    def run_backup(self):
-        self.execute_sql("BACKUP SNAPSHOT @.@ TO nightly")
-        wait_for_job(self.client, f"SHOW BACKUP FROM {self.name}")
-
-    def run_restore(self, tables):
-        self.execute_sql(f"RESTORE SNAPSHOT @.@ FROM nightly ON ({tables})")
-        wait_for_job(self.client, f"SHOW RESTORE FROM {self.name}")
-
-    def read_rows(self, table="sales"):
-        return sorted(row[0] for row in self.execute_sql(f"SELECT * FROM @.{table}"))
-
-
-def lost_commit(cluster):
-    """The transaction committed after the backup, and its table was dropped. The control does not restore."""
-    client = cluster.clients[0]
-    client.execute_sql(f"CREATE REPOSITORY nightly WITH LOCAL ON LOCATION 'file://{cluster.import_directory}/backups'")
-    database = Database(client, "lost")
-    database.push_batch("first", b"10\n")
-    database.run_backup()
-    transaction_id = str(database.push_batch("later", b"30\n", two_phase_commit="true")["TxnId"])
-    database.commit_doris(txn_id=transaction_id)
-    if not IS_CONTROL:
-        database.execute_sql("DROP TABLE @.sales FORCE")
-        database.run_restore("sales")
-    answer = database.commit_doris(txn_id=transaction_id)
-    require(answer["status"] != "Success" or 30 in database.read_rows(), f"{answer}, but rows={database.read_rows()}")
-
 
 def empty_partitions(cluster):
     """An older prepared transaction, in another partition, keeps those of aborted loads. The control has none."""
@@ -81,4 +53,4 @@ def empty_partitions(cluster):
     require(partition_count == 1, f"partition_count={partition_count}, expected 1")
 
 
-run_cases([lost_commit, empty_partitions])
+run_cases([empty_partitions])

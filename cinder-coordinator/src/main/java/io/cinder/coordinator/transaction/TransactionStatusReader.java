@@ -12,6 +12,7 @@ import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.backup.RestoredTransactionIds;
 import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.TabletManifest;
@@ -35,9 +36,12 @@ public record TransactionStatusReader(
             case TransactionSelector.ById(TransactionId id) ->
                 findStatus(id)
                         .filter(status -> status.databaseId().equals(request.databaseId()))
+                        .flatMap(status ->
+                                status.state() == LabelState.VISIBLE ? locateCommit(status) : Optional.of(status))
                         .orElseThrow(() -> createNotFoundError(id));
             case TransactionSelector.ByLabel(Label label) ->
                 findLabelHolder(request.databaseId(), label, null)
+                        .map(holder -> findLaterAbort(holder, label).orElse(holder))
                         .or(() -> findLastClosed(request.databaseId(), label)
                                 .filter(status -> status.state() == LabelState.ABORTED))
                         .orElseThrow(() -> new CinderException(
@@ -71,6 +75,45 @@ public record TransactionStatusReader(
                 .findTransaction(id)
                 .map(this::describeOpen)
                 .or(() -> history.findRecord(id).map(record -> describeRecord(record, null)));
+    }
+
+    /// The history outlives a dropped table. Its commit then counts only in a table that was restored with it.
+    private Optional<TransactionStatus> locateCommit(TransactionStatus commit) {
+        if (catalog.findTable(commit.tableId()).isPresent()) {
+            return Optional.of(commit);
+        }
+        return Optional.ofNullable(commit.label()).stream()
+                .flatMap(label -> labels.listLoads(commit.databaseId(), label).stream())
+                .filter(load -> RestoredTransactionIds.getOriginalId(load.transactionId())
+                        .equals(commit.id()))
+                .findFirst()
+                .map(load -> new TransactionStatus(
+                        commit.id(),
+                        commit.databaseId(),
+                        load.tableId(),
+                        LabelState.VISIBLE,
+                        null,
+                        null,
+                        commit.label(),
+                        commit.onePhase(),
+                        null));
+    }
+
+    /// A two-phase transaction can begin after the commit of its label only while that commit counts as absent. If the
+    /// commit counts again, as after a `RECOVER`, it must not confirm that transaction.
+    private Optional<TransactionStatus> findLaterAbort(TransactionStatus holder, Label label) {
+        if (holder.state() != LabelState.VISIBLE) {
+            return Optional.empty();
+        }
+        long commitIndex = labels.findLoad(holder.databaseId(), label, holder.tableId())
+                .orElseThrow()
+                .commitIndex();
+        return history.findLastAttempt(holder.databaseId(), label)
+                .filter(attempt -> attempt.twoPhase()
+                        && attempt.getState() == LabelState.ABORTED
+                        && attempt.beginIndex() > commitIndex
+                        && catalog.findTable(attempt.tableId()).isPresent())
+                .map(attempt -> describeRecord(attempt, null));
     }
 
     /// The history keeps a two-phase commit for as long as its label, so a load without a record had one phase.

@@ -12,6 +12,11 @@ public final class RestoredTransactionIds {
 
     private RestoredTransactionIds() {}
 
+    /// Returns the ID under which the transaction first committed, before any number of restores.
+    public static TransactionId getOriginalId(TransactionId id) {
+        return new TransactionId(Math.floorMod(id.value(), OFFSET));
+    }
+
     /// An ID from an earlier restore moves too, so the IDs of a table stay distinct.
     public static TransactionId mapId(TransactionId id) {
         checkArgument(id.value() < OFFSET, "transactionId=%s is not below offset=%s", id, OFFSET);
