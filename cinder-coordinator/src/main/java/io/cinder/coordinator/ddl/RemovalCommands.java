@@ -130,7 +130,7 @@ public record RemovalCommands(
 
     private @Nullable Instant findExpiryTime(DatabaseId databaseId) {
         long expiryLogTime = history.findExpiryLogTime().orElse(-1);
-        boolean hasOlderTable = catalog.streamTables()
+        boolean hasOlderTable = catalog.listRetainedTables().stream()
                 .filter(table -> table.getDescriptor().databaseId().equals(databaseId))
                 .anyMatch(table ->
                         table.findCreation().map(EntryStamp::logTimeMillis).orElse(0L) <= expiryLogTime);

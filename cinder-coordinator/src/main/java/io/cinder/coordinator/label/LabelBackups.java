@@ -162,11 +162,11 @@ public final class LabelBackups {
                 commit.inputBytes());
     }
 
-    /// Returns the snapshot times of the database's restored tables.
+    /// Returns the snapshot times of the database's restored tables, those in the recycle bin included.
     public Stream<Instant> streamSnapshotTimes(DatabaseId databaseId) {
         return tables.stream()
                 .filter(table -> table.databaseId().equals(databaseId)
-                        && catalog.findTable(table.id()).isPresent())
+                        && catalog.findRetainedTable(table.id()).isPresent())
                 .map(RestoredTable::snapshotTime);
     }
 

@@ -15,6 +15,8 @@ import io.cinder.protocol.correction.DeleteRows;
 import io.cinder.protocol.correction.ListLabelCommits;
 import io.cinder.protocol.correction.RevertLoads;
 import io.cinder.protocol.correction.ScanLabels;
+import io.cinder.protocol.ddl.DropCause;
+import io.cinder.protocol.ddl.ListRecycleBin;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
@@ -27,6 +29,7 @@ import io.cinder.protocol.twophase.TransactionSelector;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
+import io.cinder.server.sql.RecycleBinExecutor;
 import io.cinder.server.sql.ResultTable;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementResult;
@@ -39,7 +42,10 @@ import io.cinder.sql.statement.TimeLiterals;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -214,6 +220,7 @@ final class LoadReverter {
         String prefix = WILDCARD_SUFFIX.matcher(pattern).replaceFirst("");
         Predicate<String> matchesPattern = compilePattern(pattern);
         var matches = new ArrayList<Match>();
+        Set<TableId> droppedTableIds = new HashSet<>();
         for (List<TransactionRecord> page = readPage(prefix, null, startTime);
                 !page.isEmpty();
                 page = readPage(prefix, page.getLast(), startTime)) {
@@ -223,10 +230,16 @@ final class LoadReverter {
                         && includesTable(record.tableId())
                         && matchesPattern.test(label.text())) {
                     Instant time = Instant.ofEpochMilli(commit.commitEpochMillis());
-                    catalog.findTable(record.tableId())
-                            .filter(_ -> !time.isBefore(startTime) && time.isBefore(endTime))
-                            .ifPresent(table -> matches.add(new Match(
-                                    table, label, record.id(), commit.counters().loadedRowCount())));
+                    if (!time.isBefore(startTime) && time.isBefore(endTime)) {
+                        catalog.findTable(record.tableId())
+                                .ifPresentOrElse(
+                                        table -> matches.add(new Match(
+                                                table,
+                                                label,
+                                                record.id(),
+                                                commit.counters().loadedRowCount())),
+                                        () -> droppedTableIds.add(record.tableId()));
+                    }
                 }
             }
             if (matches.size() > RevertLoads.MAX_LOAD_COUNT) {
@@ -236,7 +249,36 @@ final class LoadReverter {
                                 .formatted(RevertLoads.MAX_LOAD_COUNT));
             }
         }
+        checkNotRecoverable(droppedTableIds);
         return matches;
+    }
+
+    /// A revert does not reach a dropped table, so a `RECOVER` would bring its matching loads back.
+    private void checkNotRecoverable(Set<TableId> droppedTableIds) {
+        if (droppedTableIds.isEmpty()) {
+            return;
+        }
+        Optional<String> tableName = RecycleBinExecutor.streamItems(context)
+                .filter(item -> item.partition() == null && item.cause() != DropCause.ERASED)
+                .flatMap(item -> Optional.ofNullable(item.table()).stream())
+                .filter(table -> droppedTableIds.contains(table.id()))
+                .map(ListRecycleBin.Table::name)
+                .findFirst()
+                // A concurrent statement may have recovered it.
+                .or(() -> context.readCatalog().tables().stream()
+                        .filter(table -> droppedTableIds.contains(table.id()))
+                        .map(TableDescriptor::getName)
+                        .findFirst());
+        if (tableName.isEmpty()) {
+            return;
+        }
+        if (!context.getAccount().hasPrivilege(Privilege.ADMIN, database.name(), tableName.get())) {
+            throw createDenial();
+        }
+        throw new CinderException(
+                ErrorCode.INVALID_ARGUMENT,
+                "The pattern matches loads of table '%s' in the recycle bin, and nothing was reverted; recover that table first, or after the pattern, add AND TABLE_NAME = 'name'"
+                        .formatted(tableName.get()));
     }
 
     private List<TransactionRecord> readPage(String prefix, @Nullable TransactionRecord after, Instant startTime) {

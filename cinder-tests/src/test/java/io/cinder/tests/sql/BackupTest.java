@@ -113,6 +113,18 @@ class BackupTest {
     }
 
     @Test
+    void refusesPatternThatCouldMissRestoredLoadOfRecycledTable() {
+        pushRow(cluster, database, 1);
+        runJob("BACKUP SNAPSHOT first TO " + database);
+        executeSql("DROP TABLE sales FORCE");
+        runJob("RESTORE SNAPSHOT first FROM " + database);
+        executeSql("CREATE TABLE other LIKE sales");
+        executeSql("DROP TABLE sales");
+
+        assertThat(executeSql("REVERT LOAD WHERE LABEL LIKE 'batch-%'")).contains("could miss some");
+    }
+
+    @Test
     void restoresPartitionsWithDifferentBucketCounts() {
         Stream.of(
                         "CREATE TABLE days (id INT NOT NULL, sold_on DATE NOT NULL) PARTITION BY date_trunc('day', sold_on) DISTRIBUTED BY HASH(id) BUCKETS 5",

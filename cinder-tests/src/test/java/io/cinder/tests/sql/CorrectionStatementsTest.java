@@ -76,6 +76,29 @@ class CorrectionStatementsTest {
     }
 
     @Test
+    void refusesPatternThatMatchesLoadOfRecycledTable() {
+        pushRows("bad-1", "1,a");
+        executeSql("CREATE TABLE other LIKE sales");
+        executeSql("ALTER TABLE sales SWAP WITH other");
+        List.of(2, 3, 4).forEach(id -> pushRows("bad-" + id, id + ",a"));
+        executeSql("DROP TABLE other");
+        String revert = "REVERT LOAD WHERE LABEL LIKE ";
+
+        assertThat(executeSql(revert + "'bad-%'")).contains("INVALID_ARGUMENT", "'other'", "recycle bin");
+        assertThat(readIds("sales")).containsExactly("2", "3", "4");
+        assertThat(readColumn(revert + "'%-2'", 0)).containsExactly("bad-2");
+        assertThat(readColumn(revert + "'bad-%' AND COMMIT_TIME < '2001-01-01'", 0))
+                .isEmpty();
+        assertThat(readColumn(revert + "'bad-%' AND TABLE_NAME = 'sales'", 0)).hasSize(3);
+
+        executeSql("RECOVER TABLE other");
+        assertThat(readColumn(revert + "'bad-%'", 0)).hasSize(4);
+        assertThat(readIds("other")).isEmpty();
+        executeSql("DROP TABLE other FORCE");
+        assertThat(readColumn(revert + "'bad-%'", 0)).hasSize(3);
+    }
+
+    @Test
     void deletesOnlyEarlierRowsAlsoWhenRetried() {
         pushRows("first", "1,a\n2,b\n3,\\N");
         String delete = "DELETE FROM sales WITH LABEL erase WHERE UPPER(email) <> 'B' AND NOW() > '2001-01-01'";
