@@ -2,12 +2,20 @@ package io.cinder.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.AbortTransaction;
+import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CreatePartitions;
+import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.transaction.Overwrite;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class UnusedPartitionTest {
@@ -36,6 +44,51 @@ class UnusedPartitionTest {
 
         assertThat(cluster.readTable(table).partitions()).containsOnlyKeys(1L);
         assertThat(cluster.call(retry)).isInstanceOf(CommitTransaction.Committed.class);
+    }
+
+    /// Loaders claim no partition of such a table.
+    @Test
+    void keepsPartitionOfUnpartitionedTable() {
+        var schema = new TableSchema(1, table.getSchema().columns(), List.of(0), List.of(0), 1, null);
+        TableDescriptor plain = cluster.createTable(new TableDefinition("plain", schema, 3, Map.of()));
+        long key =
+                Iterables.getOnlyElement(cluster.readTable(plain).partitions().keySet());
+        overwriteWithoutRows(plain);
+        assertThat(cluster.readTable(plain).partitions()).isEmpty();
+        TransactionId failedId =
+                cluster.beginLoad(cluster.createBegin(plain, null)).transactionId();
+        cluster.call(new CreatePartitions(failedId, List.of(key), /* dropsIfUnused= */ true));
+
+        cluster.call(new AbortTransaction(failedId, "disconnected"));
+        cluster.advanceSeconds(2);
+
+        assertThat(cluster.readTable(plain).partitions()).containsOnlyKeys(key);
+    }
+
+    private void overwriteWithoutRows(TableDescriptor target) {
+        BeginTransaction load = cluster.createBegin(target, null);
+        var overwrite = new Overwrite(
+                Overwrite.Scope.TABLE, List.of(), cluster.readTable(target).logIndex());
+        TransactionId id = cluster.beginLoad(new BeginTransaction(
+                        load.loader(),
+                        load.requestNumber(),
+                        target.id(),
+                        null,
+                        "root",
+                        load.timeout(),
+                        LoadSource.INSERT,
+                        0,
+                        overwrite))
+                .transactionId();
+        cluster.call(new CommitTransaction(
+                id,
+                target.id(),
+                null,
+                1,
+                CoordinatorFixture.FINGERPRINT,
+                new LoadCounters(0, 0, 0, 0),
+                List.of(),
+                List.of()));
     }
 
     private TransactionId claimPartitions(List<Long> keys) {

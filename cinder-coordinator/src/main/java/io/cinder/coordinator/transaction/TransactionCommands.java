@@ -160,7 +160,9 @@ public final class TransactionCommands {
             missingKeys.forEach(key -> allocator.createPartition(table, key));
         }
         if (transactions.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
-            Set<Long> temporaryKeys = command.dropsIfUnused() ? Set.copyOf(missingKeys) : Set.of();
+            // Loaders use the only partition of an unpartitioned table without a claim.
+            boolean isPartitioned = table.getDescriptor().getSchema().partitioning() != null;
+            Set<Long> temporaryKeys = command.dropsIfUnused() && isPartitioned ? Set.copyOf(missingKeys) : Set.of();
             command.partitionKeys().stream()
                     .map(key -> table.findPartition(key).orElseThrow())
                     .filter(partition ->
