@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinder.protocol.audit.AuditEntry;
 import io.cinder.protocol.audit.BeginAudit;
 import io.cinder.protocol.audit.ScanAuditLog;
+import io.cinder.protocol.ddl.DropTable;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.GetClusterStatus.CommitTotals;
@@ -72,6 +73,21 @@ class ClusterStatusTest {
         cluster.advanceSeconds(2);
         assertThat(cluster.call(request).tabletCount()).isOne();
         assertThat(readDegradedTables()).containsExactly("sales");
+
+        holders.getLast().maxReportedIndex = Long.MAX_VALUE;
+        cluster.advanceSeconds(1);
+        assertThat(cluster.call(request).tabletCount()).isZero();
+    }
+
+    @Test
+    void stopIsUnsafeWhilePeerLacksRowsOfRecycleBin() {
+        List<ScriptedNode> holders = getHolders(loadTable("sales", 1, /* sharesTablets= */ true));
+        var request = new CountTabletsAtRisk(List.of(holders.getFirst().process.getName()));
+        holders.getLast().maxReportedIndex = cluster.group.getLastIndex();
+        cluster.commitLoad(cluster.readCatalog().getTable(CoordinatorFixture.DATABASE, "sales"), "missed", 0);
+        cluster.call(new DropTable(cluster.createRequestId(), "retail", "sales", false, /* force= */ false));
+        cluster.advanceSeconds(2);
+        assertThat(cluster.call(request).tabletCount()).isOne();
 
         holders.getLast().maxReportedIndex = Long.MAX_VALUE;
         cluster.advanceSeconds(1);

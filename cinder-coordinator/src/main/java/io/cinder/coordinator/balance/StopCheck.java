@@ -22,7 +22,10 @@ public record StopCheck(
         List<TabletState> tabletsAtRisk = stoppingIds.stream()
                 .flatMap(nodeId -> tablets.getNodeTablets(nodeId).stream())
                 .distinct()
-                .filter(tablet -> !tablet.getPartition().isDropped() && isAtRisk(tablet.getPlacement(), stoppingIds))
+                .filter(tablet -> tablet.getPartition().isRetained())
+                .filter(tablet -> tablet.getPartition().isDropped()
+                        ? isAtRiskInRecycleBin(tablet.getPlacement(), stoppingIds)
+                        : isAtRisk(tablet.getPlacement(), stoppingIds))
                 .toList();
         return new CountTabletsAtRisk.Response(
                 tabletsAtRisk.size(),
@@ -37,6 +40,15 @@ public record StopCheck(
         Predicate<NodeId> remains = nodeId -> !stoppingIds.contains(nodeId);
         return !hasMajority(
                 placement, hasMajority(placement, this::acceptsLoads) ? remains.and(this::acceptsLoads) : remains);
+    }
+
+    /// Such a tablet serves no loads or queries, so it needs a majority only while a remaining replica is incomplete.
+    private boolean isAtRiskInRecycleBin(TabletPlacement placement, List<NodeId> stoppingIds) {
+        Predicate<NodeId> remains = nodeId -> !stoppingIds.contains(nodeId);
+        return !hasMajority(placement, remains)
+                && placement.getCurrentNodeIds().stream()
+                        .filter(remains)
+                        .anyMatch(nodeId -> !completeness.isComplete(nodeId, placement.tabletId()));
     }
 
     private boolean acceptsLoads(NodeId nodeId) {

@@ -73,7 +73,9 @@ public final class NodeExecutor implements StatementExecutor<NodeStatement> {
                 .map(table -> table.databaseName() + "." + table.getName())
                 .collect(Collectors.joining(", "));
         return "%d tablets would lack a majority of complete, responsive replicas%s"
-                .formatted(risk.tabletCount(), tableNames.isEmpty() ? "" : ", in " + tableNames);
+                .formatted(
+                        risk.tabletCount(),
+                        tableNames.isEmpty() ? ", in the recycle bin or a restore" : ", in " + tableNames);
     }
 
     /// A restarted coordinator needs more than a bare majority to rejoin, so only one may be away at a time.
