@@ -133,7 +133,10 @@ public final class Replica {
     }
 
     public boolean hasRowsetsBeforePurge() {
-        return !maskedRowsets.isEmpty() && maskedRowsets.getEntries().stream().anyMatch(Rowset::predatesPurge);
+        return !(maskedRowsets.isEmpty() && replacedRowsets.isEmpty())
+                && Iterables.any(
+                        Iterables.concat(maskedRowsets.getEntries(), replacedRowsets.getEntries()),
+                        Rowset::predatesPurge);
     }
 
     boolean isMasked(Rowset rowset) {
