@@ -63,6 +63,10 @@ class MysqlSemanticsTest {
             STR_TO_DATE('2027', '%Y%j'); NULL
             STR_TO_DATE('279', '%Y%j'); NULL
             STR_TO_DATE('27009', '%y%j'); 2027-01-09
+            STR_TO_DATE('270109', '%Y%m%d'); 2027-01-09
+            STR_TO_DATE('201101', '%Y%m%d'); NULL
+            STR_TO_DATE('201101', '%y%m%d'); 2020-11-01
+            STR_TO_DATE('20-11-01', '%Y-%m-%d'); 2020-11-01
             CAST('9999-12-31 23:59:59.999999' AS DATETIME(0)); 9999-12-31 23:59:59
             CAST(IF(id = 1, '9999-12-31 23:59:59.9995', NULL) AS DATETIME(3)); 9999-12-31 23:59:59.999
             time + INTERVAL 1.5 SECOND; 2027-03-31 10:00:02

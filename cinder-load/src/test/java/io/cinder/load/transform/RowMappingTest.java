@@ -162,6 +162,8 @@ class RowMappingTest {
             31/02/2027 | sold_at = str_to_date(x, '%d/%m/%Y') | FEBRUARY 31
             08/01/2027 10:20 | sold_at = str_to_date(x, '%d/%m/%Y') | index=10
             2020111 | sold_at = str_to_date(x, '%Y%m%d') | three digits
+            201101091230 | sold_at = str_to_date(x, '%Y%m%d%H%i%s') | may be a century
+            191201 | sold_at = str_to_date(x, '%Y%m%d') | may be a century
             1012027 | sold_at = str_to_date(x, '%d%m%Y') | three digits
             123456 | amount = cast(x as varchar(5)) | would truncate
             2027 1:2:3.1234567 | sold_at = str_to_date(x, '%Y %T.%f') | 6 fractional digits

@@ -52,6 +52,13 @@ final class BoundedDateFields {
         return builder.toFormatter(Locale.US);
     }
 
+    /// Returns whether `%Y` directly precedes a number, and so has only the digits that the later fields leave.
+    static boolean hasYearBeforeNumber(String pattern) {
+        List<String> elements = splitElements(pattern).toList();
+        int index = elements.indexOf("%Y");
+        return index >= 0 && index + 1 < elements.size() && findField(elements.get(index + 1)) != null;
+    }
+
     /// In `%Y%j`, the year takes four digits and the day the rest. Another split would often give a valid date too.
     private static boolean startsOrdinalDate(List<String> elements, int index) {
         return index >= 0

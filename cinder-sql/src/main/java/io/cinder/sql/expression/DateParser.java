@@ -22,6 +22,7 @@ final class DateParser implements ScalarFunction.Body {
     private final boolean isCorrected;
     private @Nullable String format;
     private DateTimeFormatter parser;
+    private boolean hasYearBeforeNumber;
 
     /// @param isCorrected whether the digits of each field are limited; see [ChangedFunctions]
     DateParser(boolean isCorrected) {
@@ -49,6 +50,7 @@ final class DateParser implements ScalarFunction.Body {
                 throw DatePatterns.createError(pattern, "STR_TO_DATE requires a year");
             }
             parser = compileFormat(pattern);
+            hasYearBeforeNumber = BoundedDateFields.hasYearBeforeNumber(pattern);
             format = row.getString(1);
         }
         String text = row.getString(0).strip();
@@ -95,6 +97,10 @@ final class DateParser implements ScalarFunction.Body {
         if (year >= 100 || (isCorrected && hasYearWithLeadingZero(text, year, 3))) {
             // A digit is missing, as in 2020111 for %Y%m%d, or 1012027 for %d%m%Y.
             throw new DateTimeException("year=%d has three digits".formatted(year));
+        }
+        if (isCorrected && hasYearBeforeNumber && (year == 19 || year == 20)) {
+            // A field may be missing, as in 201101 for %Y%m%d.
+            throw new DateTimeException("year=%d may be a century; use %%y for years of two digits".formatted(year));
         }
         return time.plusYears(year < 70 ? 2000 : 1900);
     }
