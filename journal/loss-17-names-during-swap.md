@@ -29,3 +29,6 @@ of a later catalog (`InsertTest.readsAndWritesTheSameTableWhileSwapsUndoEachOthe
 
 **Remains.** Before level 3, the leader checks the ID without the entries in flight, and a transaction of a renamed table
 accepts any name from its user.
+
+**Subqueries of `VALUES`.** An independent test of clients, run by a model, found that `INSERT ... VALUES ((SELECT ...))` lacked the
+check, and copied rows between swapped tables. It has it now, and a case in the same test.

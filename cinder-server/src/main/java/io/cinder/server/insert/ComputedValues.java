@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.query.StatementSnapshot;
 import io.cinder.server.memory.TokenBudget;
 import io.cinder.server.sql.QueryExecutor;
@@ -83,6 +84,17 @@ final class ComputedValues {
     @Nullable
     Object getValue(String expression) {
         return requireNonNull(valuesByExpression.get(expression)).value();
+    }
+
+    boolean hasMovedName(String databaseName, TableDescriptor table) {
+        return snapshot.hasMovedName(databaseName, table);
+    }
+
+    void releaseMemory() {
+        valuesByExpression.clear();
+        if (reservation != null) {
+            reservation.memory().close();
+        }
     }
 
     private Value evaluateExpression(String expression) {

@@ -131,7 +131,12 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
                 openEarlierBody = () -> openRoundedQuery(query, result, columns, context);
             }
             case InsertStatement.ValuesSource(var rows) -> {
-                Body spelled = openValues(evaluateValues(rows, columns, exactColumnIndexes, schema, context));
+                ComputedValues values = evaluateValues(rows, columns, exactColumnIndexes, context);
+                if (values.hasMovedName(databaseName, table)) {
+                    values.releaseMemory();
+                    return insertRows(statement, context, rowError);
+                }
+                Body spelled = openValues(new ValueRows(rows, columns, values, schema));
                 boolean hasLevel3 = snapshot.catalog().featureLevel() >= FeatureLevel.LEVEL_3;
                 body = hasLevel3 ? new Body(spelled.options(), spelled.fragments(), spelled.rowError(), null) : spelled;
                 openEarlierBody = () -> Optional.ofNullable(spelled.fingerprint())
@@ -255,16 +260,15 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
                 : Optional.of(openQuery(rounded, columns));
     }
 
-    private ValueRows evaluateValues(
+    private ComputedValues evaluateValues(
             List<List<InsertStatement.Item>> rows,
             List<Column> columns,
             Set<Integer> exactColumnIndexes,
-            TableSchema schema,
             StatementContext context) {
         rows.forEach(row -> checkValueCount(row.size(), columns.size()));
         var computedValues = new ComputedValues(queries, budget, context);
         computedValues.evaluateRows(rows, exactColumnIndexes);
-        return new ValueRows(rows, columns, computedValues, schema);
+        return computedValues;
     }
 
     /// Before feature level 3, the fingerprint covers a number as the statement spells it.

@@ -229,16 +229,17 @@ class InsertTest {
                 .containsExactly(String.valueOf(rowCount));
     }
 
-    @Test
-    void readsAndWritesTheSameTableWhileSwapsUndoEachOther() {
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "VALUES ((%s))"})
+    void readsAndWritesTheSameTableWhileSwapsUndoEachOther(String sourceTemplate) {
         executeSql("CREATE TABLE other LIKE sales");
         executeSql("INSERT INTO sales (id) VALUES (1)");
         executeSql("INSERT INTO other (id) VALUES (2)");
         // The long list prolongs the planning, so that several swaps fit into it.
-        String statement = IntStream.range(0, 5_000)
+        String query = IntStream.range(0, 5_000)
                 .mapToObj(String::valueOf)
-                .collect(
-                        Collectors.joining(",", "INSERT INTO sales (id) SELECT MAX(id) FROM sales WHERE id IN (", ")"));
+                .collect(Collectors.joining(",", "SELECT MAX(id) FROM sales WHERE id IN (", ")"));
+        String statement = "INSERT INTO sales (id) " + sourceTemplate.formatted(query);
         var isFinished = new AtomicBoolean();
         CompletableFuture<Void> swaps = CompletableFuture.runAsync(() -> {
             for (int index = 0; index < 1_000 && !isFinished.get(); index++) {
