@@ -69,7 +69,7 @@ final class CsvFormat implements TextFormat {
             preamble = atInputStart
                     ? new CsvPreamble(layout, options.skippedLineCount(), options.headerLineCount())
                     : new CsvPreamble(layout, 0, 0);
-            isInFirstLine = atInputStart && preamble.isComplete();
+            isInFirstLine = atInputStart;
             needsSpacingCheck = atInputStart && !options.trimSpaceDeclared();
         }
 

@@ -95,7 +95,8 @@ class CsvTest {
             try {
                 expected = parse(plan, input);
             } catch (CinderException refusal) {
-                assertThat(refusal).hasMessageContaining("encloses lines");
+                assertThat(refusal.getMessage())
+                        .containsPattern("encloses lines|header line '.*': lines seem to end with a carriage return");
                 assertThatThrownBy(() -> parse(plan, input.getBytes(UTF_8), stepBytes))
                         .hasMessage(refusal.getMessage());
                 continue;
@@ -262,6 +263,8 @@ class CsvTest {
                 "\\N,a",
                 "NULL,NULL",
                 ".5,text",
+                "time<5,17",
+                "Set (2 pcs,blue",
                 ","
             })
     void refusesRowOfWordsAsLineOfTypes(String line) {
@@ -276,6 +279,7 @@ class CsvTest {
                 "Decimal(10,2),FixedString(16)",
                 "Enum8(':)' = 1, '2b' = 2),DateTime64(3, 'UTC')",
                 "LARGEINT,DATETIMEV2",
+                "INT NOT NULL,VARCHAR(8) NULL",
                 "DECIMAL128I,QUANTILE_STATE",
                 "DECIMALV3(9, 0),struct<a:int,b:array<string>>",
                 "int(10) unsigned zerofill,mediumtext",
@@ -288,6 +292,34 @@ class CsvTest {
     void skipsLineOfTypesOfCommonWriters(String line) {
         assertThat(readRows("c0,c1\n" + line + "\n2,b", "format=csv_with_names_and_types"))
                 .isEqualTo("[[2, b]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"c0,c1\r1,a\r2,b\n", "c0,c1\r1,a\r\n", "\"c0\",\"c1\"\r\"1\",\"a\"\r\n", "c0,c1\r1,a\n2,b\n"})
+    void refusesSkippedLineThatHidesRowsBehindCarriageReturns(String input) {
+        assertThatThrownBy(() -> readRows(input, "skip_lines=1")).hasMessageContaining("line_delimiter");
+    }
+
+    @Test
+    void refusesHeaderWithUnquotedLineFeedBeforeItsDelimiter() {
+        assertThatThrownBy(() -> readRows("c0,c1\n1,a\r\n2,b\r\n", "skip_lines=1", "line_delimiter=\\r\\n"))
+                .hasMessageContaining("line_delimiter");
+        assertThat(readRows("c0,\"c\n1\"\r\n1,a\r\n", "skip_lines=1", "line_delimiter=\\r\\n"))
+                .isEqualTo("[[1, a]]");
+        assertThat(readRows("c0,c1\r\r\n1,a\n", "skip_lines=1")).isEqualTo("[[1, a]]");
+    }
+
+    @Test
+    void refusesOneColumnWithOtherLineEndingsThanItsHeaderOrDelimiter() {
+        List<Column> columns = List.of(new Column(0, "name", DataType.STRING, true));
+
+        assertThatThrownBy(() -> parse(createPlan(columns, "skip_lines=1"), "name\na\rb\r"))
+                .hasMessageContaining("set line_delimiter");
+        assertThatThrownBy(() -> parse(createPlan(columns, "line_delimiter=\\r\\n"), "a\nb\n"))
+                .hasMessageContaining("set line_delimiter");
+        assertThat(parse(createPlan(columns, "line_delimiter=~"), "a\nb").getValidRows())
+                .containsExactly(List.of("a\nb"));
     }
 
     @Test

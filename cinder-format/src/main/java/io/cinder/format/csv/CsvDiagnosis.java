@@ -58,6 +58,18 @@ final class CsvDiagnosis {
         return syntax.hasDefaultLineDelimiter() && content.contains("\r") && !content.contains("\n");
     }
 
+    /// Returns whether the delimiter is a line ending, and `line` has several lines that end with another one.
+    static boolean hasOtherLineEnding(CsvSyntax syntax, String line) {
+        return CharMatcher.anyOf("\r\n").matchesAllOf(new String(syntax.lineDelimiter(), UTF_8))
+                && line.strip().lines().count() > 1;
+    }
+
+    static String describeLineEndings(CsvSyntax syntax, String line) {
+        return hasBareCarriageReturn(syntax, line)
+                ? CARRIAGE_RETURN_ADVICE
+                : "lines end with no line_delimiter; set line_delimiter to their line ending";
+    }
+
     private static int countFields(String line, String separator) {
         return CharMatcher.anyOf(separator).countIn(line) + 1;
     }

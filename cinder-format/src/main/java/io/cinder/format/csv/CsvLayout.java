@@ -35,17 +35,20 @@ public record CsvLayout(CsvSyntax syntax, FieldMapping mapping, int optionalFiel
         return new CsvTokenizer(this, table, rejections);
     }
 
-    /// Throws if a whole input would load as one value because its lines end with CR. With several columns, the
+    /// Throws if all rows would load as one value because they have another line ending. With several columns, the
     /// number of fields shows that.
     public void checkLineEndings(byte[] buffer, int start, int end) {
-        if (getRequiredFieldCount() == 1
-                && buffer[start] != syntax.quote()
-                && ByteSearch.findFirst(buffer, start, end, syntax.lineDelimiter()) == ByteSearch.NOT_FOUND
-                && CsvDiagnosis.hasBareCarriageReturn(syntax, new String(buffer, start, end - start, ISO_8859_1))) {
+        if (getRequiredFieldCount() != 1
+                || buffer[start] == syntax.quote()
+                || ByteSearch.findFirst(buffer, start, end, syntax.lineDelimiter()) != ByteSearch.NOT_FOUND) {
+            return;
+        }
+        String line = new String(buffer, start, end - start, ISO_8859_1);
+        if (CsvDiagnosis.hasOtherLineEnding(syntax, line)) {
             throw new CinderException(
                     ErrorCode.MALFORMED_INPUT,
-                    "The " + CsvDiagnosis.CARRIAGE_RETURN_ADVICE
-                            + ", or end the input with a line feed if it is one value");
+                    "The " + CsvDiagnosis.describeLineEndings(syntax, line)
+                            + ", or end the input with its delimiter if it is one value");
         }
     }
 

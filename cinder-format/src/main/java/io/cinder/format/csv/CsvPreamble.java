@@ -55,7 +55,8 @@ public final class CsvPreamble {
     }
 
     private int skipLine(byte[] buffer, int start, int end) {
-        checkLineEnding(buffer, start, end);
+        boolean hasQuoteError = cursor.getQuoteError() != null;
+        checkLineEnding(buffer, start, end, hasQuoteError);
         skippedLineCount--;
         // A stray quote in a title must not enclose the records after it.
         int lineEnd = ByteSearch.findFirst(buffer, start, end, syntax.lineDelimiter());
@@ -63,7 +64,7 @@ public final class CsvPreamble {
             return end;
         }
         int nextLineStart = lineEnd + syntax.lineDelimiter().length;
-        if (cursor.getQuoteError() != null) {
+        if (hasQuoteError) {
             return nextLineStart;
         }
         if (nextLineStart < end && enclosesRows(buffer, start, nextLineStart, end)) {
@@ -88,8 +89,8 @@ public final class CsvPreamble {
     }
 
     private int readHeaderLine(byte[] buffer, int start, int end) {
-        checkLineEnding(buffer, start, end);
         MalformedRecordException quoteError = cursor.getQuoteError();
+        checkLineEnding(buffer, start, end, quoteError != null);
         if (quoteError != null) {
             throw createError(buffer, start, end, quoteError.getMessage());
         }
@@ -123,21 +124,32 @@ public final class CsvPreamble {
         return names;
     }
 
-    /// With the wrong line delimiter the whole input is one line, and skipping it would load no rows without an error.
-    private void checkLineEnding(byte[] buffer, int start, int end) {
-        if (ByteSearch.findFirst(buffer, start, end, syntax.lineDelimiter()) != ByteSearch.NOT_FOUND) {
-            return;
+    /// Rows after another line ending than the delimiter are part of the line, and would be skipped with it.
+    private void checkLineEnding(byte[] buffer, int start, int end, boolean hasQuoteError) {
+        int lineEnd = ByteSearch.findFirst(buffer, start, end, syntax.lineDelimiter());
+        String line = lineEnd == ByteSearch.NOT_FOUND || hasQuoteError
+                ? new String(buffer, start, (lineEnd == ByteSearch.NOT_FOUND ? end : lineEnd) - start, UTF_8)
+                : readUnquotedText(buffer, start, end);
+        if (line.strip().lines().count() > 1) {
+            throw createError(buffer, start, end, CsvDiagnosis.describeLineEndings(syntax, line));
         }
-        String line = new String(buffer, start, end - start, UTF_8).strip();
-        if (line.lines().count() > 1) {
-            throw createError(
-                    buffer,
-                    start,
-                    end,
-                    CsvDiagnosis.hasBareCarriageReturn(syntax, line)
-                            ? CsvDiagnosis.CARRIAGE_RETURN_ADVICE
-                            : "the input has several lines but no line_delimiter; set line_delimiter to its line ending");
-        }
+    }
+
+    /// Returns the record with one quote in place of each quoted field.
+    private String readUnquotedText(byte[] buffer, int start, int end) {
+        cursor.setInput(buffer, start, end);
+        var text = new StringBuilder();
+        String quote = Character.toString(Byte.toUnsignedInt(syntax.quote()));
+        CsvCursor.Terminator terminator;
+        do {
+            int fieldStart = cursor.getPosition();
+            terminator = cursor.readField();
+            String field = new String(buffer, fieldStart, cursor.getPosition() - fieldStart, ISO_8859_1);
+            boolean isQuoted = syntax.quoting() == CsvSyntax.Quoting.ENCLOSED
+                    && (syntax.trimSpace() ? field.stripLeading() : field).startsWith(quote);
+            text.append(isQuoted ? quote : field);
+        } while (terminator == CsvCursor.Terminator.SEPARATOR);
+        return text.toString();
     }
 
     private static CinderException createError(byte[] buffer, int start, int end, String reason) {

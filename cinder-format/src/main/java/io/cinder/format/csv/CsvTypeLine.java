@@ -26,7 +26,7 @@ final class CsvTypeLine {
             | array|list|map|struct|tuple|nested|row|record|nullable|lowcardinality|nothing|nulltype
             | (simple)?aggregatefunction|hll|bitmap|percentile|(quantile|agg)state
             | ipv[46]|inet|cidr|point|ring|linestring|polygon|geometry|geography )
-            (v?\\d|type|[nl]?tz|offset|precision|varying|(un)?signed|zerofill|with(out|local)?timezone)*
+            (v?\\d|type|[nl]?tz|offset|precision|varying|(un)?signed|zerofill|(not)?null|with(out|local)?timezone)*
             """, Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
 
     private CsvTypeLine() {}
@@ -64,6 +64,11 @@ final class CsvTypeLine {
                 names.add(name.toString());
             }
         }
-        return names;
+        // A bracket that no field closes has no arguments in later fields.
+        return depth == 0 || fields.size() == 1
+                ? names
+                : fields.stream()
+                        .flatMap(field -> extractNames(List.of(field)).stream())
+                        .toList();
     }
 }
