@@ -38,6 +38,7 @@ class PurgeInTransitTest {
     private final Simulation simulation = cluster.simulation;
     private final List<Frame> delayedFrames = new ArrayList<>();
     private long passId;
+    private int epoch;
 
     @BeforeEach
     void removeAllRowsInPurges() {
@@ -74,6 +75,28 @@ class PurgeInTransitTest {
 
         assertPurgeLeavesNoRows(() -> cluster.callNode(0, prepare));
         assertThat(cluster.callNode(0, prepare).refusedTabletIds()).containsExactly(StorageCluster.TABLET);
+    }
+
+    @Test
+    void erasesMergedRowsOfVersionsThatNewEpochDiscarded() {
+        cluster.runLoads(5, 100, ALL_NODES);
+        cluster.waitUntilSettled();
+        IntStream.of(ALL_NODES).forEach(nodeIndex -> cluster.getNode(nodeIndex).kill());
+        cluster.startEpoch(2);
+        epoch++;
+        for (int nodeIndex : ALL_NODES) {
+            cluster.restartNode(nodeIndex);
+            cluster.getService(nodeIndex).servePurges((_, _, _) -> Map.of(), _ -> () -> 0);
+        }
+
+        assertThat(runPass(0)).isTrue();
+
+        try (TabletSnapshot snapshot = simulation.await(cluster.openSnapshot(0, StorageCluster.TABLET, 2))) {
+            assertThat(snapshot.openSegments())
+                    .map(selection -> selection.segment().getRowCount())
+                    .containsExactly(200L);
+        }
+        cluster.assertReadsAreExact(ALL_NODES);
     }
 
     @Test
@@ -214,7 +237,7 @@ class PurgeInTransitTest {
     private PollPurgePass createPass(int lastTransactionId) {
         var closedIds = new TransactionSet(new long[] {0, lastTransactionId + 1L});
         var scope = new ReadPurgeScope.Scope(
-                new TableId(1), 0, 1, List.of(new RowRemoval(closedIds, null)), 1, closedIds, List.of(), false);
+                new TableId(1), epoch, 1, List.of(new RowRemoval(closedIds, null)), 1, closedIds, List.of(), false);
         return new PollPurgePass(++passId, scope, false, false, passId - 1);
     }
 

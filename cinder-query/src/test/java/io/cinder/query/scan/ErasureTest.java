@@ -224,7 +224,8 @@ class ErasureTest {
         Map<Integer, BitSet> rows = findRemovedRows(segment, removal);
         ByteBuffer output = ByteBuffer.allocate(8 << 20);
         new SegmentEraser(SCHEMA, segment)
-                .writeSegment(index -> rows.getOrDefault(index, new BitSet()), MIN_SNAPSHOT, output::put);
+                .writeSegment(
+                        VersionSet.ALL, index -> rows.getOrDefault(index, new BitSet()), MIN_SNAPSHOT, output::put);
         return openSegment(output);
     }
 

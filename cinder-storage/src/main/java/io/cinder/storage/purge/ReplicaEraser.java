@@ -115,12 +115,19 @@ public record ReplicaEraser(
         for (int index = 0; index < inputs.size(); index++) {
             Segment input = inputs.get(index);
             Map<Integer, BitSet> removedRows = finder.findRemovedRows(input, scope.removals(), checkActive);
-            if (rewritesAll || !removedRows.isEmpty() || input.hasDroppedColumn(schema)) {
+            // No removal names the rows that a new epoch has discarded, but a resent load may have the same values.
+            boolean hasHiddenRows = input.readVersions().stream()
+                    .anyMatch(entry ->
+                            entry.rowCount() > 0 && !rowset.getVersions().contains(entry.version()));
+            if (rewritesAll || hasHiddenRows || !removedRows.isEmpty() || input.hasDroppedColumn(schema)) {
                 try (MemoryReservation memory = memoryPool.openReservation("a purge")) {
                     memory.forceAddBytes(MergePlanner.INPUT_COPY_COUNT * MergePlanner.sumRowGroupBytes(List.of(input)));
                     new SegmentEraser(schema, input)
                             .writeSegment(
-                                    rowGroup -> removedRows.getOrDefault(rowGroup, new BitSet()), minSnapshot, writer);
+                                    rowset.getVersions(),
+                                    rowGroup -> removedRows.getOrDefault(rowGroup, new BitSet()),
+                                    minSnapshot,
+                                    writer);
                 }
                 outputs.set(index, writer.finishSegment());
             }

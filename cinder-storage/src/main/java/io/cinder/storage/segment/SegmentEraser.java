@@ -41,14 +41,16 @@ public final class SegmentEraser {
 
     /// Writes a segment with every version, also one without remaining rows, so it replaces the input in a rowset.
     ///
+    /// @param retainedVersions the rows of all others are erased too
     /// @param erasedRows returns those of the row group with the given index
     /// @param minSnapshot the first of the [SnapshotPositions] that contains none of them
-    public void writeSegment(IntFunction<BitSet> erasedRows, long minSnapshot, SegmentOutput output)
+    public void writeSegment(
+            VersionSet retainedVersions, IntFunction<BitSet> erasedRows, long minSnapshot, SegmentOutput output)
             throws IOException {
         SegmentMerger.checkSchemaIsCurrent(schema, segment);
         writer.startSegment();
         while (hasMoreRowGroups()) {
-            copyNextRowGroup(VersionSet.ALL, erasedRows);
+            copyNextRowGroup(retainedVersions, erasedRows);
             output.write(encoded.getContents());
             encoded.setPosition(0);
         }
