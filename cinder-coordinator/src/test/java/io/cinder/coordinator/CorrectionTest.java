@@ -322,6 +322,11 @@ class CorrectionTest {
                 .isAfterOrEqualTo(Instant.ofEpochMilli(commit.commitEpochMillis()));
 
         cluster.call(new DropTable(cluster.createRequestId(), "retail", "sales", false, false));
+        assertThat(cluster.call(scan).expiredThrough()).isNotNull();
+
+        long entryId = cluster.call(new ListRecycleBin(0)).items().getFirst().entryId();
+        cluster.call(new RecoverEntry(cluster.createRequestId(), entryId, "sales"));
+        cluster.call(new DropTable(cluster.createRequestId(), "retail", "sales", false, /* force= */ true));
         cluster.createTable("sales", 3);
         assertThat(cluster.call(scan).expiredThrough()).isNull();
     }
