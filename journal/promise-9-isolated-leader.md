@@ -16,6 +16,13 @@
 - **Test.** `SlowMemberTest.replacesLeaderWhoseSlowSyncsEndBeforeHeartbeatTimeout`.
 - **Cost.** One more number in each Raft message.
 
+## Two elections after one exit
+
+- **Found by** `LeadershipTest.electsSuccessorInOneTermWithoutTimeoutAfterLeaderExits`, once the fix of LOSS-31 had changed its timing.
+- **Cause.** Of five members, one with a longer log refused the first candidate, and then started its own pre-vote on schedule.
+  The others granted it between their vote and the winner's first message, so it deposed the winner.
+- **Fix.** That pre-vote is skipped if the term has advanced. Of 1,200 simulated exits, 8 had two elections before, and none after.
+
 ## Open: a failover on slow disks takes 3 s
 
 It waits for ten syncs: four for the candidate's term, four for the voter's, and two for the first entry. Overwriting the term in

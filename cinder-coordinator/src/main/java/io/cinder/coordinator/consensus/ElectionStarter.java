@@ -59,7 +59,9 @@ final class ElectionStarter {
             node.forgetLeader();
             timing.expireHeartbeats();
             lastContactMillis = timing.millis();
-            executor.schedule(START_INTERVAL.multipliedBy(1 + countPrecedingVoters(leader)), this::startPreVote);
+            int leaderTerm = node.getTerm();
+            executor.schedule(
+                    START_INTERVAL.multipliedBy(1 + countPrecedingVoters(leader)), () -> startPreVote(leaderTerm));
         }
     }
 
@@ -97,8 +99,12 @@ final class ElectionStarter {
         return timing.getAgeNanos(lastGrantMillis) < RaftTiming.HEARTBEAT_PERIOD.toNanos();
     }
 
-    private void startPreVote() {
-        if (!isWaitingForCandidate() && node.getRole() == RaftRole.FOLLOWER && !node.isRequestingPreVotes()) {
+    /// A later term shows that another member has won a pre-vote, even if this one has a longer log and refused it.
+    private void startPreVote(int leaderTerm) {
+        if (node.getTerm() == leaderTerm
+                && !isWaitingForCandidate()
+                && node.getRole() == RaftRole.FOLLOWER
+                && !node.isRequestingPreVotes()) {
             node.requestPreVotes();
         }
     }
