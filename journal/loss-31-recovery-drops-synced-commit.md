@@ -7,8 +7,24 @@
   records that in the entry's own block.
 - **Rejected:** applying the whole tail. Another leader may have replaced it, and given its tablet versions to other rows. Merged
   rowsets have no transaction ID, so nodes could not tell, and labels would then name the wrong rows.
-- **Not fixed:** with more voters, or on a leader after a power loss, one disk cannot show whether its tail committed. Also, if
-  a leader lost an unsynced entry and rejoined by `--disk-is-current` without this follower, the follower's disk still counts that
-  entry as committed until it has caught up.
+- **Not fixed:** if a leader lost an unsynced entry and rejoined by `--disk-is-current` without this follower, the follower's disk
+  still counts that entry as committed until it has caught up.
 - **Tests:** `RestartTest.recoversLastCommitFromFollowerOfThreeThatSyncedIt`, and its counterpart for five members.
 - **Cost:** none.
+
+## A leader that lost power
+
+- **Cause:** it acknowledged an entry while its commit index was only in the page cache.
+- **Fix:** `CommitIndexSyncer` holds the result until that index is synced. A sole voter records it in the entry's own block.
+- **Failed attempt:** a sync after each advance of the index. 20 concurrent entries took 9 syncs in a row.
+- **Test:** `RestartTest.recoversLastAcknowledgedEntryFromLeaderThatLostPower`.
+- **Cost:** with several voters, each command waits for one more sync of the leader's disk. A busy leader can share it with its
+  next entry.
+
+## What remains: a follower of over three voters
+
+No rule over its disk can help. In one run, it syncs an entry and dies, and the others commit that entry. In another, the leader
+dies with it, and the other three give that index and its tablet versions to another load. The disk is the same, and keeping the entry
+gives wrong rows in the second run. The leader cannot wait until the follower knows of the commit, because a dead follower would
+then stop the group. Only the nodes may have seen the difference, and `recover` runs without them; a recovery that asks them was not
+built. `known_coordinators.py follower_of_five` shows the first run.

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 ///
 /// Of at most three voters, the leader and one follower are a majority. An entry that both hold in its own term is
 /// in the log of every later leader. If the leader loses its copy, the [RestartRule] makes it adopt the follower's
-/// position.
+/// position. A sole voter is a majority by itself, which spares it the leader's sync of the commit index.
 final class CommitInference {
     private static final int MAX_VOTER_COUNT = 3;
 
@@ -33,7 +33,7 @@ final class CommitInference {
     boolean isCommittedBySync(RaftEntry entry) {
         RaftNodeAdapter current = node.get();
         RaftGroupMembers members = current.getApi().getEffectiveMembers();
-        return current.getRole() == RaftRole.FOLLOWER
+        return (current.getRole() == RaftRole.FOLLOWER || !current.hasVotingPeers())
                 && current.isVoter(current.getApi().getLocalEndpoint())
                 && entry.position().term() == current.getTerm()
                 && lastMemberChangeIndex <= members.getLogIndex()

@@ -32,6 +32,7 @@ final class EntryLog implements Closeable {
     private final List<RaftEntry> entries = new ArrayList<>();
     private int syncedEntryCount;
     private long commitIndex;
+    private long syncedCommitIndex;
     private @Nullable BlockFile file;
 
     EntryLog(Disk disk, LogPosition base) {
@@ -94,21 +95,32 @@ final class EntryLog implements Closeable {
                 .clear();
         syncedEntryCount = Math.min(syncedEntryCount, entries.size());
         commitIndex = Math.min(commitIndex, logIndex - 1);
+        syncedCommitIndex = Math.min(syncedCommitIndex, commitIndex);
     }
 
     /// Makes all appended entries durable with one write and one sync.
     void syncEntries() throws IOException {
         if (hasUnsyncedEntries()) {
-            requireNonNull(file).appendBlock(encodeBlock(entries.subList(syncedEntryCount, entries.size())));
-            syncedEntryCount = entries.size();
+            appendBlock();
         }
+    }
+
+    void syncCommitIndex() throws IOException {
+        if (syncedCommitIndex < commitIndex) {
+            appendBlock();
+        }
+    }
+
+    /// Returns a lower bound of the commit index that a power loss would leave.
+    long getSyncedCommitIndex() {
+        return syncedCommitIndex;
     }
 
     boolean hasUnsyncedEntries() {
         return syncedEntryCount < entries.size();
     }
 
-    /// Writes the commit index for a recovery of the group. It becomes durable with the next entries.
+    /// Writes the commit index for a recovery of the group. It becomes durable with the next block.
     void advanceCommitIndex(long logIndex) throws IOException {
         if (logIndex > commitIndex) {
             commitIndex = logIndex;
@@ -148,6 +160,12 @@ final class EntryLog implements Closeable {
         if (file != null) {
             file.close();
         }
+    }
+
+    private void appendBlock() throws IOException {
+        requireNonNull(file).appendBlock(encodeBlock(entries.subList(syncedEntryCount, entries.size())));
+        syncedEntryCount = entries.size();
+        syncedCommitIndex = commitIndex;
     }
 
     private byte[] encodeBlock(List<RaftEntry> blockEntries) {

@@ -146,6 +146,15 @@ final class MemberStorage implements Closeable {
         log.advanceCommitIndex(logIndex);
     }
 
+    long getSyncedCommitIndex() {
+        return log.getSyncedCommitIndex();
+    }
+
+    /// Must follow [#syncChanges], which syncs the commit index only together with new entries.
+    void syncCommitIndex() throws IOException {
+        log.syncCommitIndex();
+    }
+
     boolean hasUnsyncedEntries() {
         return log.hasUnsyncedEntries();
     }

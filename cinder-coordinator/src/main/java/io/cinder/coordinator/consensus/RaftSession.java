@@ -51,6 +51,7 @@ final class RaftSession implements RaftExecutor.Listener {
     private final FailureDetector detector;
     private final SyncMonitor syncs;
     private final RaftStoreAdapter raftStore;
+    private final CommitIndexSyncer commitIndexSyncer;
     private final RaftExecutor executor;
     private final StateMachineAdapter stateMachine;
     private final RaftNodeAdapter node;
@@ -83,6 +84,7 @@ final class RaftSession implements RaftExecutor.Listener {
         this.executor = new RaftExecutor(context.getScheduler(), this);
         this.syncs = new SyncMonitor(context.getScheduler());
         this.raftStore = new RaftStoreAdapter(storage, executor, new CommitInference(this::getNode), syncs);
+        this.commitIndexSyncer = new CommitIndexSyncer(storage, executor, raftStore);
         this.notifications = new NotificationDelayer(context.getScheduler(), context.rpc()::send);
         this.stateMachine = new StateMachineAdapter(
                 context, storage, executor, this::hasEstablishedLeadership, this::onEntryApplied);
@@ -119,7 +121,11 @@ final class RaftSession implements RaftExecutor.Listener {
     }
 
     CompletableFuture<Object> appendEntry(byte[] entry) {
-        return trackCall(node.getApi().replicate(new RaftEntry.Application(entry)), ErrorCode.OUTCOME_UNKNOWN);
+        return trackCall(
+                node.getApi()
+                        .replicate(new RaftEntry.Application(entry))
+                        .thenCompose(commitIndexSyncer::completeAfterSync),
+                ErrorCode.OUTCOME_UNKNOWN);
     }
 
     /// MicroRaft shares one round of heartbeats among all calls that arrive during the previous round.

@@ -135,14 +135,20 @@ class LeadershipTest {
 
     @Test
     void sharesOneSyncAmongConcurrentEntries() {
-        Member leader = SimulatedGroup.startGroup(simulation, 3).waitForLeader();
+        SimulatedGroup group = SimulatedGroup.startGroup(simulation, 3);
+        Member leader = group.waitForLeader();
+        // Without commits, the leader syncs no commit index.
+        group.listFollowers().forEach(follower -> follower.process.pause());
         long initialSyncCount = leader.process.getDisk().getSyncCount();
         var acknowledgedCount = new AtomicInteger();
         for (int index = 0; index < 20; index++) {
             leader.appendEntry(acknowledgedCount::incrementAndGet);
         }
-        simulation.runUntil(() -> acknowledgedCount.get() == 20);
+        simulation.runFor(Duration.ofMillis(50));
         assertThat(leader.process.getDisk().getSyncCount()).isEqualTo(initialSyncCount + 1);
+
+        group.listFollowers().forEach(follower -> follower.process.resume());
+        simulation.runUntil(() -> acknowledgedCount.get() == 20);
     }
 
     @Test

@@ -246,6 +246,20 @@ class RestartTest {
         assertThat(survivor.recoverGroup().lastLogIndex()).isEqualTo(commitIndex);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void recoversLastAcknowledgedEntryFromLeaderThatLostPower(int memberCount) throws IOException {
+        for (int seed = 1; seed <= 8; seed++) {
+            SimulatedGroup group = SimulatedGroup.startGroup(new Simulation(seed), memberCount);
+            Member survivor = group.waitForLeader();
+            group.commitEntries(1);
+            long commitIndex = group.getCommitIndex();
+            survivor.process.failPower();
+
+            assertThat(survivor.recoverGroup().lastLogIndex()).isEqualTo(commitIndex);
+        }
+    }
+
     @Test
     void recoversFromFollowerOfFiveWithoutEntryThatAnotherLeaderReplaced() throws IOException {
         SimulatedGroup group = SimulatedGroup.startGroup(simulation, 5);
