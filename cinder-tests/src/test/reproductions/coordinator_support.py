@@ -11,7 +11,7 @@ import tempfile
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from lib.bar import BarFailure, RequestError, require, wait_until
+from lib.bar import BarFailure, RequestError, require, run_command, wait_until
 from lib.client import DATABASE, Client
 from lib.cluster import find_base_port
 
@@ -187,6 +187,17 @@ chain inbound {{ type filter hook input priority 0;\n{drops}\n}}
 }}
 """
         subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+
+def create_clock_environment(offset_seconds: int) -> dict[str, str]:
+    """Return the environment of a process whose wall clock, but not its monotonic clock, is ahead. Needs Debian's libfaketime."""
+    library = next(path for path in run_command(["dpkg", "-L", "libfaketime"], 20).split() if path.endswith("libfaketimeMT.so.1"))
+    return {
+        "LD_PRELOAD": library,
+        "FAKETIME": f"+{offset_seconds}",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+    }
 
 
 def format_members(coordinators: list[Server]) -> str:

@@ -58,6 +58,18 @@ class PartitionTtlTest {
     }
 
     @Test
+    void ignoresClockErrorOfLeaderAndAllNodesButOne() {
+        cluster.commitLoad(table, null, computeKey(-1));
+        cluster.group.getLeader().process().jumpWallClock(CLOCK_ERROR);
+        cluster.nodes.stream().skip(1).forEach(node -> node.process.jumpWallClock(CLOCK_ERROR));
+        cluster.commitLoad(table, null, computeKey(365));
+        cluster.commitLoad(table, null, computeKey(-100));
+        cluster.advanceSeconds(120);
+
+        assertThat(cluster.readTable(table).partitions()).containsOnlyKeys(computeKey(-1), computeKey(365));
+    }
+
+    @Test
     void waitsForOverlappingLoadsWithLateRowsButNotForOthers() {
         cluster.commitLoad(table, null, computeKey(0));
         CommitTransaction running = cluster.prepareLoad(table, null, computeKey(-100));
