@@ -24,10 +24,16 @@ step, and a time that the clock showed twice is refused.
 loads. A step is now recorded whenever wall time advances less than log time, also across an idle period. A time is refused if its
 snapshot depends on which side of such a step was right.
 
-**Remaining.** A clock that is ahead by less than an outage, and is corrected during that outage or before the next change, leaves
-no step. Its stamps equal those of correct clocks with a part of the outage earlier, so no rule over them can help, and its changes
-count from the times that it showed. `COMMIT_TIME` in listings and reverts is still the leader's wall time.
+**A correction during an outage.** It leaves no step, and the stamps equal those of correct clocks with a part of the outage earlier.
+A clock that was behind by less than an earlier outage was trusted too. Only the nodes' clocks at that time show the error. From level
+3, a leader that most of them contradict logs their offsets (`NodeClockRecorder`), and its stamps then count as wrong.
 
-**Test.** `TimeTravelClockTest`. `known_time_travel.py` shows what remains.
+**Remaining.** The leader and at least half of the nodes share the error, or the leadership ends within about a second of its start,
+before it has logged the nodes' clocks. If all clocks share it, no fix is possible: with correct clocks, and a part of the outage
+moved before those loads, every process reads the same clocks, messages and files. `COMMIT_TIME` in listings and reverts is still the
+leader's wall time.
 
-**Cost.** The request has the node's time. A time within about 10 s of a wrongly stamped change can be refused.
+**Test.** `TimeTravelClockTest`. `known_time_travel.py corrected_during_outage` shows what remains.
+
+**Cost.** The request has the node's time. A time near a wrongly stamped change can be refused: within about 10 s, plus the outages
+in the history. That includes the changes of a correct leader while most nodes were wrong by over 2 s.

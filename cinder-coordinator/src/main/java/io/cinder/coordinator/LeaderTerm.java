@@ -3,6 +3,7 @@ package io.cinder.coordinator;
 import io.cinder.coordinator.balance.Rebalancer;
 import io.cinder.coordinator.balance.StopCheck;
 import io.cinder.coordinator.consensus.ReplicatedLog;
+import io.cinder.coordinator.correction.NodeClockRecorder;
 import io.cinder.coordinator.ddl.ExpiryClock;
 import io.cinder.coordinator.ddl.PartitionExpirer;
 import io.cinder.coordinator.ddl.RecycleBinExpirer;
@@ -169,7 +170,13 @@ final class LeaderTerm {
                 nowMillis -> state.versionHistory()
                         .planExpiry(nowMillis - config.snapshotRetention().toMillis()),
                 nowMillis -> state.history()
-                        .planExpiry(nowMillis - config.historyRetention().toMillis()));
+                        .planExpiry(nowMillis - config.historyRetention().toMillis()),
+                new NodeClockRecorder(
+                        environment.wallClock(),
+                        state.processor().getStore(),
+                        state.nodes(),
+                        heartbeats,
+                        state.versionHistory()));
         tasks.forEach(this::schedulePass);
     }
 

@@ -107,6 +107,51 @@ class TimeTravelClockTest {
         assertThat(readVersion(getTrueTime(), getTrueTime())).isEqualTo(7);
     }
 
+    @ParameterizedTest
+    @CsvSource({"10", "-10"})
+    void returnsNoWrongSnapshotIfLeaderClockWasWrongBetweenTwoOutages(int errorSeconds) {
+        commitLoads(1);
+        runOutage(12);
+        cluster.group.getLeader().process().jumpWallClock(Duration.ofSeconds(errorSeconds));
+        commitLoads(3);
+        runOutage(12);
+        commitLoads(2);
+
+        assertThatThrownBy(() -> readVersion(times.get(2), getTrueTime())).hasMessageContaining("FOR VERSION AS OF");
+        assertThat(readVersion(times.get(4), getTrueTime())).isEqualTo(5);
+    }
+
+    @Test
+    void omitsNoLoadOfLeaderClockThatWasAheadForLongerThanTheHistory() {
+        cluster.group.getLeader().process().jumpWallClock(Duration.ofSeconds(10));
+        commitLoads(60);
+        runOutage(12);
+        commitLoads(2);
+
+        assertThatThrownBy(() -> readVersion(times.get(57), getTrueTime())).hasMessageContaining("FOR VERSION AS OF");
+        assertThat(readVersion(times.get(60), getTrueTime())).isEqualTo(61);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10", "-10"})
+    void readsEachTimeIfOneNodeClockWasWrongBetweenTwoOutages(int errorSeconds) {
+        cluster.nodes.getFirst().process.jumpWallClock(Duration.ofSeconds(errorSeconds));
+        commitLoads(1);
+        runOutage(12);
+        commitLoads(3);
+        runOutage(12);
+        commitLoads(2);
+
+        assertThat(times.stream().map(time -> readVersion(time, getTrueTime())))
+                .containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
+    }
+
+    private void runOutage(int durationSeconds) {
+        cluster.group.getLeader().stateMachine().onLeadershipChange(false);
+        cluster.advanceSeconds(durationSeconds);
+        cluster.group.electReloadedLeader();
+    }
+
     private void commitLoads(int loadCount) {
         for (int index = 0; index < loadCount; index++) {
             cluster.advanceSeconds(1);

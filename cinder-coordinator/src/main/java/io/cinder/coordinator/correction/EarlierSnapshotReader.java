@@ -93,12 +93,13 @@ public record EarlierSnapshotReader(
     /// Wrong stamps are out of order. But true times ascend, so a change is the last one if it is certainly not later
     /// than the time, and its successor certainly is.
     private VersionHistory.Change getLastChangeAt(SnapshotPoint.AtTime point, long currentIndex) {
-        StampTimes times = StampTimes.of(history.getOldestChange().stamp(), store.getStamp(), point.nodeEpochMillis());
+        StampTimes times = StampTimes.of(
+                history.getOldestChange().stamp(), store.getStamp(), point.nodeEpochMillis(), history::findNodeClocks);
         LongPredicate isInTime = millis -> !Instant.ofEpochMilli(millis).isAfter(point.time());
         // An outage can make both sides of a backward step plausible, and the clock has then shown this time twice.
         if (history.listClockSteps().stream()
-                .anyMatch(step -> times.isTrusted(step.before())
-                        && times.isTrusted(step.after())
+                .anyMatch(step -> times.isPlausible(step.before())
+                        && times.isPlausible(step.after())
                         && !isInTime.test(step.before().epochMillis())
                         && (isInTime.test(step.after().epochMillis()) || mayHideChange(step, isInTime)))) {
             throw createClockError(point, history.getOldestChange().stamp().logIndex(), currentIndex);

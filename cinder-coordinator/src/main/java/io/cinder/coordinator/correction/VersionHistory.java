@@ -22,7 +22,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,8 @@ public final class VersionHistory {
     private final StoredMap<Change> changes;
     private final StoredMap<PartitionChange> partitionChanges;
     private final StoredMap<ClockStep> clockSteps;
+    private final StoredMap<NodeClocks> storedNodeClocks;
+    private final NavigableMap<Long, NodeClocks> nodeClocksByStartIndex = new TreeMap<>();
     private final StoredCounter lastSequenceNumber;
     private final StoredMap<Change> storedLastExpiredChange;
 
@@ -68,11 +73,14 @@ public final class VersionHistory {
         changes = store.openMap(RecordType.VERSION_CHANGE, Change.class);
         partitionChanges = store.openMap(RecordType.PARTITION_CHANGE, PartitionChange.class);
         clockSteps = store.openMap(RecordType.CLOCK_STEP, ClockStep.class);
+        storedNodeClocks = store.openMap(RecordType.NODE_CLOCKS, NodeClocks.class);
+        storedNodeClocks.forEachValue(clocks -> nodeClocksByStartIndex.put(clocks.leaderStartIndex(), clocks));
         lastSequenceNumber = store.openCounter("versionChange");
         storedLastExpiredChange = store.openMap(RecordType.LAST_EXPIRED_CHANGE, Change.class);
         lastExpiredChange = storedLastExpiredChange.findValue(0).orElse(null);
         lastStamp = findLastChange(_ -> true).map(Change::stamp).orElse(null);
         handlers.addInternalCommand(ExpireVersions.class, this::expireChanges);
+        handlers.addInternalCommand(NodeClocks.class, this::storeNodeClocks);
         catalog.addChangeListener(() -> addChange(List.of()));
         tablets.addDropListener(_ -> addChange(List.of()));
     }
@@ -151,6 +159,10 @@ public final class VersionHistory {
         return steps;
     }
 
+    Optional<NodeClocks> findNodeClocks(long leaderStartIndex) {
+        return Optional.ofNullable(nodeClocksByStartIndex.get(leaderStartIndex));
+    }
+
     Optional<Change> findNextChange(Change change) {
         return changes.findValue(change.sequenceNumber() + 1);
     }
@@ -188,6 +200,18 @@ public final class VersionHistory {
                 isCheckpointDue ? versions : new long[0]);
     }
 
+    private void storeNodeClocks(NodeClocks clocks) {
+        nodeClocksByStartIndex.put(clocks.leaderStartIndex(), clocks);
+        storedNodeClocks.putValue(clocks.leaderStartIndex(), clocks);
+    }
+
+    private void deleteNodeClocksBefore(long leaderStartIndex) {
+        Set<Long> startIndexes =
+                nodeClocksByStartIndex.headMap(leaderStartIndex).keySet();
+        startIndexes.forEach(storedNodeClocks::deleteValue);
+        startIndexes.clear();
+    }
+
     private void expireChanges(ExpireVersions command) {
         listClockSteps().stream()
                 .filter(step -> step.sequenceNumber() <= command.throughSequenceNumber())
@@ -199,6 +223,9 @@ public final class VersionHistory {
                 partitionChanges.deleteValue(createKey(partitionId, number));
             }
             changes.deleteValue(number);
+        }
+        if (lastExpiredChange != null) {
+            deleteNodeClocksBefore(lastExpiredChange.stamp().leaderStartIndex());
         }
     }
 

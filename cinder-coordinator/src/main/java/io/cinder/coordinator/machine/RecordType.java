@@ -46,7 +46,8 @@ public enum RecordType {
     RUNNING_STATEMENT(112, KeyValueStore.Keyspace.STATE),
     OVERWRITE(113, KeyValueStore.Keyspace.STATE),
     DELETED_LOADS(118, KeyValueStore.Keyspace.STATE),
-    CLOCK_STEP(130, KeyValueStore.Keyspace.STATE);
+    CLOCK_STEP(130, KeyValueStore.Keyspace.STATE),
+    NODE_CLOCKS(134, KeyValueStore.Keyspace.STATE);
 
     private final byte prefix;
     private final KeyValueStore.Keyspace keyspace;

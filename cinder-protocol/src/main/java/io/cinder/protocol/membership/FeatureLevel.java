@@ -43,7 +43,7 @@ import java.util.Map;
 /// - The audit log: `BeginAudit.node`.
 /// - Routine loads: `RoutineLoadJob.columnTypes`, `Position.consumedRange`.
 /// - Views: `ViewDefinition.sources`, which finalizing, or else a change of columns or a swap, adds to earlier views.
-/// - The version history: wall times that may descend, and `CLOCK_STEP` records.
+/// - The version history: wall times that may descend, `CLOCK_STEP` records and `NodeClocks`.
 /// - Users: `creationIndex`, which is compared with `beginIndex` of transactions, `ownerIndex` of routine loads and
 ///   `definerCreationIndex` of views.
 ///
