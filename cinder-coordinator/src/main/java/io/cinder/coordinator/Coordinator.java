@@ -90,6 +90,7 @@ public final class Coordinator {
     public void start(ReplicatedLog replicatedLog) {
         log = replicatedLog;
         new RequestService(
+                        environment.scheduler(),
                         rpc,
                         replicatedLog,
                         () -> getState().processor(),

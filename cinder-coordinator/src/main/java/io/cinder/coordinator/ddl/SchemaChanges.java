@@ -12,6 +12,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.PhysicalType;
+import io.cinder.core.schema.SchemaEditor;
 import io.cinder.core.schema.TableComments;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.ddl.AlterColumns;
@@ -98,20 +99,23 @@ public final class SchemaChanges {
     private void alterColumns(AlterColumns command) {
         TableState table = catalog.getTable(command.tableId());
         TableDefinition current = table.getDescriptor().definition();
-        TableSchema schema = current.schema();
+        var editor = new SchemaEditor(current.schema());
         Map<String, String> properties = new TreeMap<>(current.properties());
         for (AlterColumns.Change change : command.changes()) {
-            schema = switch (change) {
-                case AlterColumns.Add add -> addColumn(schema, add, properties);
-                case AlterColumns.Widen widen -> widenColumn(schema, widen, properties);
+            switch (change) {
+                case AlterColumns.Add add -> addColumn(editor, add, properties);
+                case AlterColumns.Widen widen -> widenColumn(editor, widen, properties);
                 case AlterColumns.Drop drop -> {
-                    schema.findColumn(drop.columnName())
-                            .ifPresent(column -> removals.checkColumnDroppable(table.getId(), column));
-                    yield dropColumn(schema, drop.columnName(), properties);
+                    Column column = getColumn(editor, drop.columnName());
+                    removals.checkColumnDroppable(table.getId(), column);
+                    checkNotKey(current.schema(), column.id(), drop.columnName());
+                    properties.remove(TableComments.getColumnKey(column.id()));
+                    editor.dropColumn(column.id());
                 }
-            };
+            }
         }
-        var altered = new TableDefinition(current.name(), schema, current.replicaCount(), properties);
+
+        var altered = new TableDefinition(current.name(), editor.buildSchema(), current.replicaCount(), properties);
         new ViewCommands(catalog).runColumnChange(List.of(table.getDescriptor()), () -> replaceSchema(table, altered));
     }
 
@@ -121,9 +125,9 @@ public final class SchemaChanges {
         nodes.getNodes().forEach(node -> feed.addEvent(node.descriptor().getId(), event));
     }
 
-    private static TableSchema addColumn(TableSchema schema, AlterColumns.Add add, Map<String, String> properties) {
+    private static void addColumn(SchemaEditor editor, AlterColumns.Add add, Map<String, String> properties) {
         Column column = add.column();
-        if (schema.findColumn(column.name()).isPresent()) {
+        if (editor.findColumn(column.name()).isPresent()) {
             throw new CinderException(ErrorCode.ALREADY_EXISTS, "Column '%s' already exists".formatted(column.name()));
         }
         if (!column.nullable() && column.defaultValue() == null) {
@@ -131,17 +135,16 @@ public final class SchemaChanges {
                     ErrorCode.INVALID_ARGUMENT,
                     "Column '%s' is NOT NULL, so the existing rows need a DEFAULT".formatted(column.name()));
         }
+        int columnId = editor.addColumn(column);
         if (add.comment() != null) {
-            properties.put(TableComments.getColumnKey(schema.getNextColumnId()), add.comment());
+            properties.put(TableComments.getColumnKey(columnId), add.comment());
         }
-        return schema.addColumn(column);
     }
 
     /// Segments store no maximum length, so a longer one leaves them valid.
-    private static TableSchema widenColumn(
-            TableSchema schema, AlterColumns.Widen widen, Map<String, String> properties) {
+    private static void widenColumn(SchemaEditor editor, AlterColumns.Widen widen, Map<String, String> properties) {
         Column stated = widen.column();
-        Column current = getColumn(schema, stated.name());
+        Column current = getColumn(editor, stated.name());
         boolean isWiderString = current.type().getPhysicalType() == PhysicalType.STRING
                 && stated.type().getPhysicalType() == PhysicalType.STRING
                 && stated.type().precision() >= current.type().precision();
@@ -162,18 +165,17 @@ public final class SchemaChanges {
         if (widen.comment() != null) {
             properties.put(TableComments.getColumnKey(current.id()), widen.comment());
         }
-        return schema.replaceColumn(
+        editor.replaceColumn(
                 new Column(current.id(), current.name(), stated.type(), current.nullable(), current.defaultValue()));
     }
 
-    private static Column getColumn(TableSchema schema, String name) {
-        return schema.findColumn(name)
+    private static Column getColumn(SchemaEditor editor, String name) {
+        return editor.findColumn(name)
                 .orElseThrow(
                         () -> new CinderException(ErrorCode.INVALID_ARGUMENT, "Unknown column '%s'".formatted(name)));
     }
 
-    private static TableSchema dropColumn(TableSchema schema, String name, Map<String, String> properties) {
-        int columnId = getColumn(schema, name).id();
+    private static void checkNotKey(TableSchema schema, int columnId, String name) {
         Partitioning partitioning = schema.partitioning();
         if (schema.sortColumnIds().contains(columnId)
                 || schema.hashColumnIds().contains(columnId)
@@ -182,7 +184,5 @@ public final class SchemaChanges {
                     ErrorCode.UNSUPPORTED,
                     "Cannot drop column '%s': the table is sorted, distributed or partitioned by it".formatted(name));
         }
-        properties.remove(TableComments.getColumnKey(columnId));
-        return schema.dropColumn(columnId);
     }
 }

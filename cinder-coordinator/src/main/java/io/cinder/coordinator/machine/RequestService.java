@@ -1,14 +1,17 @@
 package io.cinder.coordinator.machine;
 
 import io.cinder.coordinator.consensus.ReplicatedLog;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.coordinator.LinearizableRead;
+import io.cinder.protocol.coordinator.ReadResponseChunk;
 import io.cinder.protocol.rpc.Rpc;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /// Serves the registered commands and reads over RPC. Confined to the event loop.
 public final class RequestService {
+    private final ResponseChunkService chunks;
     private final Rpc rpc;
     private final ReplicatedLog log;
     private final Supplier<CommandProcessor> processor;
@@ -17,7 +20,12 @@ public final class RequestService {
     /// @param processor returns the current generation of the state
     /// @param batcher returns the batcher of the current term, or throws `NOT_LEADER`
     public RequestService(
-            Rpc rpc, ReplicatedLog log, Supplier<CommandProcessor> processor, Supplier<CommandBatcher> batcher) {
+            Scheduler scheduler,
+            Rpc rpc,
+            ReplicatedLog log,
+            Supplier<CommandProcessor> processor,
+            Supplier<CommandBatcher> batcher) {
+        this.chunks = new ResponseChunkService(scheduler);
         this.rpc = rpc;
         this.log = log;
         this.processor = processor;
@@ -26,6 +34,11 @@ public final class RequestService {
 
     public void start() {
         processor.get().getHandlers().registerEndpoints(this);
+        rpc.registerHandler(
+                ReadResponseChunk.class,
+                request -> log.confirmLeadership()
+                        .thenApply(
+                                _ -> chunks.readChunk(request, processor.get().getHandlers())));
     }
 
     <R, C extends Command<R>> void serveCommand(Class<C> type) {

@@ -2,8 +2,8 @@ package io.cinder.core.schema;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The columns of a table, and the rules that place and order its rows.
@@ -78,24 +78,20 @@ public record TableSchema(
     /// Returns the ID for the next added column. Every column of this and of earlier versions has a lower ID, because
     /// an addition raises this number and a drop leaves it unchanged.
     public int getNextColumnId() {
-        return columns.size() + version;
+        return computeNextColumnId(columns.size(), version);
+    }
+
+    static int computeNextColumnId(int columnCount, int version) {
+        return columnCount + version;
     }
 
     /// Returns the next version, which ends with `column` under a new ID.
     public TableSchema addColumn(Column column) {
-        var added =
-                new Column(getNextColumnId(), column.name(), column.type(), column.nullable(), column.defaultValue());
-        return createNextVersion(Stream.concat(columns.stream(), Stream.of(added)));
-    }
-
-    /// Returns the next version, with `replacement` instead of the column that has its ID.
-    public TableSchema replaceColumn(Column replacement) {
-        return createNextVersion(
-                columns.stream().map(column -> column.id() == replacement.id() ? replacement : column));
+        return createNextVersion(editor -> editor.addColumn(column));
     }
 
     public TableSchema dropColumn(int columnId) {
-        return createNextVersion(columns.stream().filter(column -> column.id() != columnId));
+        return createNextVersion(editor -> editor.dropColumn(columnId));
     }
 
     /// Returns the same columns under a later version, which leaves `count` column IDs unused.
@@ -104,15 +100,10 @@ public record TableSchema(
                 version + count, columns, sortColumnIds, hashColumnIds, bucketCount, partitioning, hasSharedTablets);
     }
 
-    private TableSchema createNextVersion(Stream<Column> newColumns) {
-        return new TableSchema(
-                version + 1,
-                newColumns.toList(),
-                sortColumnIds,
-                hashColumnIds,
-                bucketCount,
-                partitioning,
-                hasSharedTablets);
+    private TableSchema createNextVersion(Consumer<SchemaEditor> change) {
+        var editor = new SchemaEditor(this);
+        change.accept(editor);
+        return editor.buildSchema();
     }
 
     public List<DataType> getColumnTypes() {

@@ -65,6 +65,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
     /// @param relayed whether the coordinator at `address` passes requests on to the leader
     private record LeaderRoute(Address address, boolean relayed) {}
 
+    private final Environment environment;
     private final Scheduler scheduler;
     private final Rpc rpc;
     private final CoordinatorDirectory directory;
@@ -81,6 +82,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
 
     public RetryingCoordinatorClient(Environment environment, Rpc rpc, List<Address> coordinatorAddresses) {
         checkArgument(!coordinatorAddresses.isEmpty(), "coordinatorAddresses is empty");
+        this.environment = environment;
         this.scheduler = environment.scheduler();
         this.rpc = rpc;
         this.positionTracker = new LogPositionTracker(scheduler);
@@ -317,7 +319,12 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
                         }
                     },
                     failure -> {
-                        if (attemptNumber == attemptCount && pendingCalls.contains(this)) {
+                        if (!pendingCalls.contains(this)) {
+                            return;
+                        }
+                        if (failure.getCode() == ErrorCode.LIMIT_EXCEEDED && request instanceof ChunkableRead<R> read) {
+                            downloadResponse(read);
+                        } else if (attemptNumber == attemptCount) {
                             onAttemptFailed(route, failure);
                         }
                     });
@@ -330,6 +337,13 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
                         "The coordinators did not answer request=%s within timeoutMillis=%d: %s"
                                 .formatted(request.getClass().getSimpleName(), timeout.toMillis(), lastFailure)));
             }
+        }
+
+        private void downloadResponse(ChunkableRead<R> read) {
+            pendingCalls.remove(this);
+            updateCheckTimer();
+            var download = new ResponseDownload<>(environment, RetryingCoordinatorClient.this, read, timeout);
+            Futures.addCallback(download.readResponse(), scheduler, result::complete, result::completeExceptionally);
         }
 
         private void onAttemptFailed(LeaderRoute route, CinderException failure) {

@@ -62,7 +62,7 @@ import java.util.Map;
 ///
 /// Three changes apply at every level, because a cluster that needs them cannot finalize: `AddStripe` has no effect
 /// with fewer nodes than replicas, stored refusals are truncated, and an oversized catalog is sent without its
-/// comments.
+/// comments, and if necessary with `ReadResponseChunk`.
 public final class FeatureLevel {
     /// Release 0.1.0, whose processes report no level.
     public static final int LEVEL_1 = 1;

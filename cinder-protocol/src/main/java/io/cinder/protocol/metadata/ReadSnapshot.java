@@ -3,7 +3,7 @@ package io.cinder.protocol.metadata;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TableId;
-import io.cinder.protocol.coordinator.LinearizableRead;
+import io.cinder.protocol.coordinator.ChunkableRead;
 import io.cinder.protocol.membership.NodeDescriptor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// @param knownNodesVersion the `nodesVersion` of an earlier response, or 0
 @TypeId(100)
 public record ReadSnapshot(long knownCatalogVersion, long knownNodesVersion, List<KnownTable> tables)
-        implements LinearizableRead<ReadSnapshot.Response> {
+        implements ChunkableRead<ReadSnapshot.Response> {
     /// @param logIndex the log index of the caller's copy, or 0 if it has none
     public record KnownTable(TableId tableId, long logIndex) {}
 
@@ -43,4 +43,9 @@ public record ReadSnapshot(long knownCatalogVersion, long knownNodesVersion, Lis
             long[] tabletVersions,
             boolean hasSharedTablets,
             long rowCount) {}
+
+    @Override
+    public Class<Response> getResponseType() {
+        return Response.class;
+    }
 }

@@ -3,7 +3,7 @@ package io.cinder.protocol.publish;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
-import io.cinder.protocol.coordinator.LinearizableRead;
+import io.cinder.protocol.coordinator.ChunkableRead;
 
 /// Continues the assignments of a [ReadNodeAssignments] response. A page has no retained commits.
 ///
@@ -16,4 +16,10 @@ import io.cinder.protocol.coordinator.LinearizableRead;
 @TypeId(188)
 public record ReadAssignmentPage(
         NodeId nodeId, int dataEpoch, TabletId fromTabletId, long firstLogIndex, boolean ignoresOlderSchemas)
-        implements LinearizableRead<ReadNodeAssignments.Response> {}
+        implements ChunkableRead<ReadNodeAssignments.Response> {
+
+    @Override
+    public Class<ReadNodeAssignments.Response> getResponseType() {
+        return ReadNodeAssignments.Response.class;
+    }
+}

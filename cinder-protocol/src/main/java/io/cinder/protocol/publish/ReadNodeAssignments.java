@@ -3,7 +3,7 @@ package io.cinder.protocol.publish;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
-import io.cinder.protocol.coordinator.LinearizableRead;
+import io.cinder.protocol.coordinator.ChunkableRead;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.metadata.TableDescriptor;
 import java.util.LinkedHashMap;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// @param dataEpoch the cluster epoch in which the node wrote its data
 @TypeId(181)
 public record ReadNodeAssignments(NodeIncarnation incarnation, int dataEpoch)
-        implements LinearizableRead<ReadNodeAssignments.Response> {
+        implements ChunkableRead<ReadNodeAssignments.Response> {
     /// @param retainedCommits the binding records of the node's tablets that the coordinator still keeps
     /// @param sharedVersions for each tablet that survived the recovery which ended `dataEpoch`, its version then.
     ///     The node discards its later versions, whose numbers are assigned again. Empty if `dataEpoch` is current.
@@ -54,5 +54,10 @@ public record ReadNodeAssignments(NodeIncarnation incarnation, int dataEpoch)
                     page.nextTabletId,
                     latestPositions);
         }
+    }
+
+    @Override
+    public Class<Response> getResponseType() {
+        return Response.class;
     }
 }
