@@ -17,8 +17,11 @@ process's own certificate at its start: its `tls-ca-file` need not be that of it
 
 **Cost.** One more signature and verification per internal connection.
 
-**Remains.** A certificate is optional for the initiator, because 0.2.0 sends none, and a cluster upgrades one process at a time.
-So a program that knows the cluster secret can still connect without one (`known_secrets.py untrusted_certificate`).
+**Peers without a certificate.** 0.2.0 sends none, and a cluster upgrades one process at a time. So a process requires one once it
+knows that the cluster has feature level 3, and then also closes the connections that it accepted without one.
+
+**Remains.** A program that knows the cluster secret can connect without a certificate before the upgrade is finalized
+(`known_secrets.py untrusted_certificate`), and to a starting process that has not yet read the level.
 
 **Second find.** An independent test of sessions, run by a model, upgraded a process whose `tls-ca-file` also held its private key,
 and it did not start (CORE-11). The JDK's reader refuses other PEM blocks. `PeerCertificates` now uses Netty's, as initiators do

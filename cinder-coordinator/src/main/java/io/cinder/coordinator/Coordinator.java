@@ -86,6 +86,14 @@ public final class Coordinator {
         return new LogListener();
     }
 
+    /// Returns the level of the applied entries, or the lowest one if there is none.
+    public int getKnownFeatureLevel() {
+        return state == null
+                        || state.processor().getStore().findClusterIdentity().isEmpty()
+                ? FeatureLevel.LEVEL_1
+                : state.processor().getStore().getFeatureLevel();
+    }
+
     /// Starts to answer requests.
     public void start(ReplicatedLog replicatedLog) {
         log = replicatedLog;

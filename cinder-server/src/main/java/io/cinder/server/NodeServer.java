@@ -149,6 +149,7 @@ public final class NodeServer {
 
     private static CompletableFuture<NodeContext> registerNode(ServerProcess process, NodeOptions options) {
         var metadata = new CachingMetadataClient(process.environment.scheduler(), process.coordinator);
+        process.requirePeerCertificates(() -> metadata.getCachedCatalog().featureLevel());
         return NodeRegistration.registerNode(
                 process.environment,
                 process.rpc,

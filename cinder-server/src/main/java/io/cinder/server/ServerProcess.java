@@ -14,6 +14,7 @@ import io.cinder.core.runtime.system.LocalDisk;
 import io.cinder.core.runtime.system.PooledWorkers;
 import io.cinder.protocol.coordinator.CoordinatorClient;
 import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.rpc.TransportRpc;
 import io.cinder.protocol.transport.Address;
@@ -46,6 +47,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +121,11 @@ final class ServerProcess {
                 new LoginLimiter(scheduler::getNanoTime, registry));
         MemoryMetrics.registerGauges(environment.memory(), registry);
         JvmMetrics.builder().register(registry);
+    }
+
+    /// Refuses peers without a certificate once no member can be of a release that sends none. Runs on the event loop.
+    void requirePeerCertificates(IntSupplier featureLevel) {
+        transport.requireCertificatesIf(() -> featureLevel.getAsInt() >= FeatureLevel.LEVEL_3);
     }
 
     /// Starts a process, and blocks until a signal has stopped it.

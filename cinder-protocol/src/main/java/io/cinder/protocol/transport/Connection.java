@@ -33,6 +33,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final long MEMORY_RETRY_MILLIS = 2;
 
     interface Observer {
+        boolean requiresCertificate();
+
         void onAccepted(Route route, Connection connection);
 
         void onFrame(Route route, byte[] frame);
@@ -61,6 +63,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private @Nullable Channel channel;
     private @Nullable Future<?> handshakeTimer;
     private boolean flushPending;
+    private boolean isCertificateMissing;
 
     /// @param route null for an accepted connection, which learns it from the handshake
     Connection(@Nullable Route route, Handshake handshake, FrameReader reader, SendQueue sendQueue, Observer observer) {
@@ -170,7 +173,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void handleFrame(ChannelHandlerContext context, byte[] frame) throws IOException {
         switch (state) {
-            case OPEN -> observer.onFrame(requireNonNull(route), frame);
+            case OPEN -> {
+                checkCertificatePresence();
+                observer.onFrame(requireNonNull(route), frame);
+            }
             case AWAITING_GREETING -> {
                 state = State.AWAITING_ACCEPTOR_PROOF;
                 writeHandshakeFrame(
@@ -181,8 +187,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 Route claimed = handshake.verifyInitiator(frame);
                 SslHandler tls = context.pipeline().get(SslHandler.class);
                 if (tls != null) {
-                    PeerCertificates.checkHost(
+                    isCertificateMissing = !PeerCertificates.checkHost(
                             tls.engine().getSession(), claimed.peer().host());
+                    checkCertificatePresence();
                 }
                 route = claimed;
                 completeHandshake();
@@ -194,6 +201,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 completeHandshake();
             }
             case CLOSED -> {}
+        }
+    }
+
+    private void checkCertificatePresence() throws ProtocolException {
+        if (isCertificateMissing && observer.requiresCertificate()) {
+            throw new ProtocolException("The peer has sent no certificate; if its release precedes 0.3.0, upgrade it");
         }
     }
 

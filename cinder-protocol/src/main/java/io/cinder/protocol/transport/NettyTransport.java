@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +68,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final Map<Route, Connection> connections = new HashMap<>();
     private final Connection.Observer observer = new ConnectionObserver();
     private @Nullable Listener listener;
+    private BooleanSupplier isCertificateRequired = () -> false;
     private volatile boolean closed;
 
     public NettyTransport(NettyScheduler scheduler, TransportConfig config, MemoryBudget memory) {
@@ -97,6 +99,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
                     "Cannot listen on %s:%d: %s".formatted(config.bindHost(), port, binding.cause()), binding.cause());
         }
         channels.add(binding.channel());
+    }
+
+    /// With TLS, refuses the initiators without a certificate while `condition` holds, also on open connections.
+    public void requireCertificatesIf(BooleanSupplier condition) {
+        isCertificateRequired = condition;
     }
 
     @Override
@@ -229,6 +236,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     private final class ConnectionObserver implements Connection.Observer {
+        @Override
+        public boolean requiresCertificate() {
+            return isCertificateRequired.getAsBoolean();
+        }
+
         @Override
         public void onAccepted(Route route, Connection connection) {
             endHandshake(connection);

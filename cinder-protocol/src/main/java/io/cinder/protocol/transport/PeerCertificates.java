@@ -80,14 +80,15 @@ public final class PeerCertificates implements X509TrustManager {
         return new X509Certificate[0];
     }
 
-    /// Throws if the initiator has sent a certificate that does not name `host`. Releases before 0.3.0 send none.
-    static void checkHost(SSLSession session, String host) throws ProtocolException {
+    /// Throws if the initiator's certificate does not name `host`. Returns false if it has sent none.
+    static boolean checkHost(SSLSession session, String host) throws ProtocolException {
         try {
             if (!namesHost((X509Certificate) session.getPeerCertificates()[0], host)) {
                 throw new ProtocolException("The peer's certificate does not name its advertised-host=" + host);
             }
+            return true;
         } catch (SSLPeerUnverifiedException _) {
-            // The cluster secret alone authenticates such a peer.
+            return false;
         } catch (CertificateException | InvalidNameException failure) {
             throw new ProtocolException("The peer's certificate has an invalid name: " + failure);
         }

@@ -2,10 +2,12 @@ package io.cinder.tests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.memory.MemoryBudget;
 import io.cinder.core.memory.MemoryPolicy;
+import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.TransportRpc;
@@ -17,6 +19,9 @@ import io.cinder.protocol.transport.TransportConfig;
 import io.cinder.server.config.TlsOptions;
 import io.cinder.tests.harness.LoopbackCertificate;
 import io.cinder.tests.harness.TestCluster;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -26,7 +31,10 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +81,44 @@ class PeerCertificateTest {
             });
 
             assertThat(isAnswered.join()).isEqualTo(isAccepted);
+        }
+    }
+
+    @Test
+    void refusesInitiatorWithoutCertificateOnceOneIsRequired() throws IOException {
+        var files = LoopbackCertificate.create(directory);
+        var address = new Address("127.0.0.1", findFreePort());
+        SslContext withoutCertificate = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(files.certificateFile().toFile())
+                .build();
+        var initiatorConfig = new TransportConfig(
+                new Address("127.0.0.1", 0),
+                "127.0.0.1",
+                "secret",
+                Optional.of(new TransportConfig.Tls(withoutCertificate, withoutCertificate, withoutCertificate)));
+        var isRequired = new AtomicBoolean();
+
+        try (var scheduler = new NettyScheduler(_ -> {});
+                NettyTransport acceptor = createTransport(scheduler, address, files, files.certificateFile());
+                var initiator = new NettyTransport(scheduler, initiatorConfig, new MemoryBudget(MemoryPolicy.JVM))) {
+            acceptor.requireCertificatesIf(isRequired::get);
+            acceptor.start();
+            TransportRpc rpc = CompletableFuture.supplyAsync(
+                            () -> {
+                                new TransportRpc(scheduler, acceptor, new SecureRandom())
+                                        .registerHandler(
+                                                Ping.class, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
+                                return new TransportRpc(scheduler, initiator, new SecureRandom());
+                            },
+                            scheduler)
+                    .join();
+            ThrowingCallable sendPing = () -> Futures.awaitResult(
+                    Futures.callOnEventLoop(scheduler, () -> rpc.call(address, new Ping(), TestCluster.TIMEOUT)));
+
+            assertThatNoException().isThrownBy(sendPing);
+            isRequired.set(true);
+            assertThatThrownBy(sendPing).hasMessageContaining("Cannot reach");
         }
     }
 
