@@ -71,7 +71,8 @@ class CsvTest {
             })
     void givesTheSameResultForArbitraryTextWhereverItIsCut(String option) {
         InputPlan plan = createPlan(STRINGS.subList(0, 2), option);
-        for (int seed = 0; seed < 600; seed++) {
+        int seedCount = 600;
+        for (int seed = 0; seed < seedCount; seed++) {
             Random random = new Random(seed);
             String input = RandomText.joinTokens(
                             random,
@@ -99,6 +100,9 @@ class CsvTest {
                         .containsPattern("encloses lines|header line '.*': lines seem to end with a carriage return");
                 assertThatThrownBy(() -> parse(plan, input.getBytes(UTF_8), stepBytes))
                         .hasMessage(refusal.getMessage());
+                if (!refusal.getMessage().contains("encloses lines")) {
+                    assertThat(++seedCount).isLessThan(3_000);
+                }
                 continue;
             }
             ParsedInput actual = parse(plan, input.getBytes(UTF_8), stepBytes);

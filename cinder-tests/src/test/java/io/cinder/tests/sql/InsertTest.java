@@ -288,6 +288,8 @@ class InsertTest {
                 .contains("LABEL_CONFLICT");
         assertThat(executeSql("INSERT INTO sales WITH LABEL unquoted (id, note) VALUES (5, 00501)"))
                 .contains("Label Already Exists");
+        assertThat(executeSql("INSERT INTO sales WITH LABEL unquoted (id, note) VALUES (5, 00502)"))
+                .contains("LABEL_CONFLICT");
     }
 
     @Test
