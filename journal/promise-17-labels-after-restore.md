@@ -9,5 +9,13 @@
   - A resent two-phase transaction aborted, and its commit by label was then confirmed from the replaced table.
   - A rename from before the backup counted as a replacement, so the retry of an archived table's batch loaded again.
   - A restored ID was confirmed with any label, and for a load of one phase.
-- **Open.** A fix must record a replacement when it happens, and keep each restored commit's label and kind.
-- **Tests.** `manual_resend_after_restore.py` and `operator_restored_commit_by_id.py`, as expected failures.
+- **Fix,** from feature level 3.
+  - `TableReplacements` records each copy's original table, and the first time that the copy takes its name. Only the commits
+    from before that table lost the name become absent, for loads and for the status by label and by ID alike.
+  - A backup has each commit's kind, and the label of a two-phase one. A lookup by ID finds that label, and then requires its
+    commit with the same original ID. A two-phase commit no longer accepts the label of a restored one-phase load either.
+- **Still refused.** The resend of a load that committed into the replaced table after the swap, or between later swaps of the same two
+  tables: these are retries across an ordinary swap. In another database, the IDs of a backup from before level 3, which lacks their labels.
+- **Cost.** A record for each restored table, and for each restored commit that is not known to have had one phase. A backup looks each
+  label up in the history. A lookup of a committed label visits each restored table's record in memory.
+- **Test.** `RestoredCommitTest`.

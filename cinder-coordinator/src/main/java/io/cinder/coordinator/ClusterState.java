@@ -153,6 +153,7 @@ record ClusterState(
                 tablets,
                 processor.getLeaderHistory(),
                 labels.getBackups(),
+                history,
                 removals,
                 routineLoads,
                 backupJobs);

@@ -16,6 +16,7 @@ import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.LeaderHistory;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.routine.RoutineLoadJobs;
+import io.cinder.coordinator.transaction.TransactionHistory;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -46,6 +47,7 @@ public record BackupCommands(
         TabletDirectory tablets,
         LeaderHistory leaderHistory,
         LabelBackups labels,
+        TransactionHistory history,
         RowRemovals removals,
         RoutineLoadJobs routineLoads,
         BackupJobs jobs) {
@@ -170,7 +172,8 @@ public record BackupCommands(
                     new LabelBackups.TableAtSnapshot(
                             requireNonNull(job.removalCounts().get(tableId)),
                             removals.getRevertsAfter(tableId, logIndex),
-                            tabletId -> findPartitionKey(table, tabletId)));
+                            tabletId -> findPartitionKey(table, tabletId),
+                            history::getCommitKind));
         }
         return labels.readPage(request.fromKey(), logIndex, snapshotTables);
     }

@@ -192,6 +192,7 @@ public record RestoreCommands(
             routineLoads.restoreJobs(
                     table.getDescriptor(), manifest.tables().get(index).routineLoads(), spec.userName());
         }
+        labels.getReplacements().addCopies(manifest, job.getDefinition().tableIds());
         jobs.endJob(job, BackupJobStatus.State.FINISHED, "");
     }
 }

@@ -221,7 +221,7 @@ public final class CatalogState {
             var renamed = new TableDescriptor(
                     current.id(),
                     current.databaseId(),
-                    current.definition().renameTable(name, store.getFeatureLevel()));
+                    current.definition().renameTable(name, store.getFeatureLevel(), store.getLogIndex()));
             updateTable(
                     table,
                     table.getStored()

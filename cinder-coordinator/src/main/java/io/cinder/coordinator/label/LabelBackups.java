@@ -11,7 +11,9 @@ import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.backup.BackupLabel;
+import io.cinder.protocol.backup.CommitKind;
 import io.cinder.protocol.backup.ReadBackupLabels;
 import io.cinder.protocol.backup.RestoredTransactionIds;
 import io.cinder.protocol.backup.SnapshotManifest;
@@ -42,12 +44,18 @@ public final class LabelBackups {
     ///
     /// @param removalCount as it was at the snapshot
     /// @param findPartitionKey returns nothing if the snapshot lacks the partition of a tablet
+    /// @param getKind returns the kind of a commit that is not a restored one
     public record TableAtSnapshot(
-            long removalCount, TransactionSet laterReverts, Function<TabletId, Optional<Long>> findPartitionKey) {}
+            long removalCount,
+            TransactionSet laterReverts,
+            Function<TabletId, Optional<Long>> findPartitionKey,
+            Function<TransactionId, CommitKind> getKind) {}
 
     private final StateStore store;
     private final CatalogState catalog;
     private final LabelTable labels;
+    private final TableReplacements replacements;
+    private final RestoredCommitKinds kinds;
     private final StoredMap<RestoredTable> storedTables;
     private final List<RestoredTable> tables = new ArrayList<>();
     private final Map<DatabaseId, List<DatabaseId>> keyIdsByDatabase = new HashMap<>();
@@ -56,8 +64,18 @@ public final class LabelBackups {
         this.store = store;
         this.catalog = catalog;
         this.labels = labels;
+        replacements = new TableReplacements(store, catalog);
+        kinds = new RestoredCommitKinds(store, replacements);
         storedTables = store.openMap(RecordType.RESTORED_LABELS, RestoredTable.class);
         storedTables.forEachValue(this::indexTable);
+    }
+
+    public TableReplacements getReplacements() {
+        return replacements;
+    }
+
+    public RestoredCommitKinds getKinds() {
+        return kinds;
     }
 
     /// Returns the IDs under which the labels of a database may be stored, starting with its own.
@@ -105,6 +123,7 @@ public final class LabelBackups {
                         && tabletIds.size() == label.partitionKeys().size(),
                 isLevel3 ? label.inputBytes() : 0));
         labels.writeCommits(label.hash(), commits);
+        kinds.addKind(tableId, label);
     }
 
     /// Reads labels as they were at `logIndex`.
@@ -159,7 +178,15 @@ public final class LabelBackups {
                 status == RemovalStatus.CONFIRMED && !hasLaterRemoval,
                 isIntact ? partitionKeys : List.of(),
                 isIntact && commit.hasAllPartitions(),
-                commit.inputBytes());
+                commit.inputBytes(),
+                store.getFeatureLevel() >= FeatureLevel.LEVEL_3 ? getKind(commit, table) : null);
+    }
+
+    private CommitKind getKind(CompactRecord commit, TableAtSnapshot table) {
+        TransactionId id = commit.transactionId();
+        return id.value() < 0
+                ? kinds.getKind(commit.tableId(), id)
+                : table.getKind().apply(id);
     }
 
     /// Returns the snapshot times of the database's restored tables, those in the recycle bin included.

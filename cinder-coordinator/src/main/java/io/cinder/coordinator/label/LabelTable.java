@@ -20,6 +20,7 @@ import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.backup.RestoredTransactionIds;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Empty;
@@ -45,7 +46,8 @@ import org.jspecify.annotations.Nullable;
 /// labels collide.
 ///
 /// A commit belongs to its table's ID, and counts as absent while that table is dropped. Another table may commit the
-/// label meanwhile, so after a `RECOVER`, several tables can each have their own commit of one label.
+/// label meanwhile, so after a `RECOVER`, several tables can each have their own commit of one label. The same holds
+/// for the commits of a table that a restored copy has replaced.
 public final class LabelTable {
     static final int KEY_BYTES = 16;
 
@@ -160,9 +162,9 @@ public final class LabelTable {
         return findLoad(table.getDescriptor().databaseId(), label, table.getId());
     }
 
-    /// Returns the commit of `preferredTableId`, or else the newest one of a table that is not dropped.
+    /// Returns the commit of `preferredTableId`, or else the newest one of [#listCurrentLoads].
     public Optional<CommittedLoad> findLoad(DatabaseId databaseId, Label label, @Nullable TableId preferredTableId) {
-        List<CommittedLoad> loads = listLoads(databaseId, label);
+        List<CommittedLoad> loads = listCurrentLoads(databaseId, label, preferredTableId);
         if (preferredTableId != null
                 && !loads.isEmpty()
                 && label.isDerived()
@@ -176,6 +178,30 @@ public final class LabelTable {
                 ? Optional.empty()
                 : Optional.of(Iterables.tryFind(loads, load -> load.tableId().equals(preferredTableId))
                         .or(loads.getFirst()));
+    }
+
+    /// Like [#listLoads], but a commit that has a successor in [TableReplacements] is absent for that successor, and
+    /// for a request without a table. The original of a commit that the successor has too stays, for its history.
+    ///
+    /// @param tableId the table of the request
+    public List<CommittedLoad> listCurrentLoads(DatabaseId databaseId, Label label, @Nullable TableId tableId) {
+        List<CommittedLoad> loads = listLoads(databaseId, label);
+        return loads.isEmpty()
+                ? loads
+                : loads.stream()
+                        .filter(load -> backups.getReplacements()
+                                .findSuccessor(load.tableId(), load.transactionId(), load.commitIndex())
+                                .filter(successorId -> tableId == null || tableId.equals(successorId))
+                                .filter(successorId -> !isRestoredIn(successorId, load, loads))
+                                .isEmpty())
+                        .toList();
+    }
+
+    private static boolean isRestoredIn(TableId tableId, CommittedLoad original, List<CommittedLoad> loads) {
+        return loads.stream()
+                .anyMatch(load -> load.tableId().equals(tableId)
+                        && RestoredTransactionIds.getOriginalId(load.transactionId())
+                                .equals(original.transactionId()));
     }
 
     /// Returns the commits of the tables that are not dropped.
@@ -254,7 +280,9 @@ public final class LabelTable {
         }
         byte[] key = computeKey(table.getDescriptor().databaseId(), label);
         var commits = new ArrayList<>(readCommits(key));
-        commits.removeIf(commit -> isExpired(commit, store.getLogTimeMillis()));
+        Predicate<CompactRecord> isExpired = commit -> isExpired(commit, store.getLogTimeMillis());
+        commits.stream().filter(isExpired).forEach(backups.getKinds()::deleteKind);
+        commits.removeIf(isExpired);
         commits.addFirst(new CompactRecord(
                 transactionId,
                 table.getId(),
@@ -319,9 +347,10 @@ public final class LabelTable {
             List<CompactRecord> commits = readCommits(key);
             Predicate<CompactRecord> isExpired = commit -> isExpired(commit, store.getLogTimeMillis());
             writeCommits(key, commits.stream().filter(isExpired.negate()).toList());
-            commits.stream()
-                    .filter(isExpired)
-                    .forEach(commit -> deleteListeners.forEach(listener -> listener.accept(commit.transactionId())));
+            commits.stream().filter(isExpired).forEach(commit -> {
+                backups.getKinds().deleteKind(commit);
+                deleteListeners.forEach(listener -> listener.accept(commit.transactionId()));
+            });
         }
     }
 

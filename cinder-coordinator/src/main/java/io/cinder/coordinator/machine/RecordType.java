@@ -41,6 +41,8 @@ public enum RecordType {
     BACKUP_JOB_STATUS(93, KeyValueStore.Keyspace.STATE),
     RESTORED_LABELS(94, KeyValueStore.Keyspace.STATE),
     REMOVAL_RELEASE(95, KeyValueStore.Keyspace.STATE),
+    TABLE_COPY(96, KeyValueStore.Keyspace.STATE),
+    RESTORED_COMMIT_KIND(97, KeyValueStore.Keyspace.HISTORY),
     RECYCLE_BIN_ENTRY(110, KeyValueStore.Keyspace.STATE),
     AUDIT_ENTRY(111, KeyValueStore.Keyspace.STATE),
     RUNNING_STATEMENT(112, KeyValueStore.Keyspace.STATE),

@@ -15,6 +15,7 @@ import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.backup.CommitKind;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.correction.EraseLoadErrors;
 import io.cinder.protocol.correction.ScanLabels;
@@ -152,6 +153,17 @@ public final class TransactionHistory {
 
     Optional<TransactionRecord> findRecord(TransactionId transactionId) {
         return records.findValue(transactionId.value()).map(ClosedTransaction::record);
+    }
+
+    /// Returns the kind of a commit whose label is stored. One without a record had one phase.
+    public CommitKind getCommitKind(TransactionId transactionId) {
+        if (!TransactionIds.isAboveRandomBase(transactionId)) {
+            return CommitKind.UNKNOWN;
+        }
+        return findRecord(transactionId)
+                .filter(TransactionRecord::twoPhase)
+                .map(record -> new CommitKind(/* onePhase= */ false, record.label()))
+                .orElse(CommitKind.ONE_PHASE);
     }
 
     /// Returns whether the ID was reserved, and has expired unused.

@@ -34,11 +34,7 @@ public record TransactionStatusReader(
     TransactionStatus readStatus(GetTransactionStatus request) {
         return switch (request.selector()) {
             case TransactionSelector.ById(TransactionId id) ->
-                findStatus(id)
-                        .filter(status -> status.databaseId().equals(request.databaseId()))
-                        .flatMap(status ->
-                                status.state() == LabelState.VISIBLE ? locateCommit(status) : Optional.of(status))
-                        .orElseThrow(() -> createNotFoundError(id));
+                findInDatabase(request.databaseId(), id).orElseThrow(() -> createNotFoundError(id));
             case TransactionSelector.ByLabel(Label label) ->
                 findLabelHolder(request.databaseId(), label, null)
                         .map(holder -> findLaterAbort(holder, label).orElse(holder))
@@ -77,26 +73,46 @@ public record TransactionStatusReader(
                 .or(() -> history.findRecord(id).map(record -> describeRecord(record, null)));
     }
 
-    /// The history outlives a dropped table. Its commit then counts only in a table that was restored with it.
-    private Optional<TransactionStatus> locateCommit(TransactionStatus commit) {
-        if (catalog.findTable(commit.tableId()).isPresent()) {
-            return Optional.of(commit);
+    private Optional<TransactionStatus> findInDatabase(DatabaseId databaseId, TransactionId id) {
+        TransactionStatus status = findStatus(id)
+                .filter(found -> found.databaseId().equals(databaseId))
+                .orElse(null);
+        if (status == null) {
+            return labels.getBackups().getKinds().listTwoPhaseLabels(id).stream()
+                    .flatMap(label -> findTableOfCommit(databaseId, label, id)
+                            .map(tableId -> describeCommit(id, databaseId, tableId, label, /* onePhase= */ false))
+                            .stream())
+                    .findFirst();
         }
-        return Optional.ofNullable(commit.label()).stream()
-                .flatMap(label -> labels.listLoads(commit.databaseId(), label).stream())
-                .filter(load -> RestoredTransactionIds.getOriginalId(load.transactionId())
-                        .equals(commit.id()))
-                .findFirst()
-                .map(load -> new TransactionStatus(
-                        commit.id(),
-                        commit.databaseId(),
-                        load.tableId(),
-                        LabelState.VISIBLE,
-                        null,
-                        null,
-                        commit.label(),
-                        commit.onePhase(),
-                        null));
+        if (status.state() != LabelState.VISIBLE || isInCurrentTable(status)) {
+            return Optional.of(status);
+        }
+        // The history outlives a dropped or replaced table, whose commit counts only if it was restored.
+        return Optional.ofNullable(status.label())
+                .flatMap(label -> findTableOfCommit(databaseId, label, id)
+                        .map(tableId -> tableId.equals(status.tableId())
+                                ? status
+                                : describeCommit(id, databaseId, tableId, label, status.onePhase())));
+    }
+
+    private boolean isInCurrentTable(TransactionStatus commit) {
+        var committed = (TransactionRecord.Committed)
+                history.findRecord(commit.id()).orElseThrow().status();
+        return catalog.findTable(commit.tableId()).isPresent()
+                && labels.getBackups()
+                        .getReplacements()
+                        .findSuccessor(commit.tableId(), commit.id(), committed.commitIndex())
+                        .isEmpty();
+    }
+
+    /// Returns the table that has the commit of `label` whose original or restored ID is `id`.
+    private Optional<TableId> findTableOfCommit(DatabaseId databaseId, Label label, TransactionId id) {
+        return labels.listCurrentLoads(databaseId, label, null).stream()
+                .filter(load -> load.transactionId().equals(id)
+                        || RestoredTransactionIds.getOriginalId(load.transactionId())
+                                .equals(id))
+                .map(CommittedLoad::tableId)
+                .findFirst();
     }
 
     /// A two-phase transaction can begin after the commit of its label only while that commit counts as absent. If the
@@ -121,16 +137,22 @@ public record TransactionStatusReader(
         TransactionId id = load.transactionId();
         return history.findRecord(id)
                 .map(record -> describeRecord(record, null))
-                .orElseGet(() -> new TransactionStatus(
+                .orElseGet(() -> describeCommit(
                         id,
                         databaseId,
                         load.tableId(),
-                        LabelState.VISIBLE,
-                        null,
-                        null,
                         label,
-                        TransactionIds.isAboveRandomBase(id),
-                        null));
+                        id.value() < 0
+                                ? labels.getBackups()
+                                        .getKinds()
+                                        .getKind(load.tableId(), id)
+                                        .onePhase()
+                                : TransactionIds.isAboveRandomBase(id)));
+    }
+
+    private static TransactionStatus describeCommit(
+            TransactionId id, DatabaseId databaseId, TableId tableId, Label label, boolean onePhase) {
+        return new TransactionStatus(id, databaseId, tableId, LabelState.VISIBLE, null, null, label, onePhase, null);
     }
 
     private TransactionStatus describeOpen(OpenTransaction transaction) {

@@ -4,6 +4,7 @@ import io.cinder.core.id.Fingerprint;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// A committed label in a backup.
 ///
@@ -13,6 +14,7 @@ import java.util.List;
 /// @param partitionKeys the partitions that the load wrote, if `dataRemoved` is false
 /// @param hasAllPartitions whether `partitionKeys` is complete
 /// @param inputBytes the size of the payload; 0 if it is unknown
+/// @param kind null in a backup from before feature level 3
 public record BackupLabel(
         byte[] hash,
         TableId tableId,
@@ -23,4 +25,5 @@ public record BackupLabel(
         boolean removalConfirmed,
         List<Long> partitionKeys,
         boolean hasAllPartitions,
-        long inputBytes) {}
+        long inputBytes,
+        @Nullable CommitKind kind) {}

@@ -4,6 +4,7 @@ import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.coordinator.CommittedPosition;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.routine.RoutineLoadBackup;
 import java.util.List;
@@ -23,16 +24,28 @@ public record SnapshotManifest(
         List<Table> tables,
         List<DatabaseId> labelDatabaseIds,
         List<String> labelPaths) {
+    /// @param backupName the table's name in the backup, in a restore from feature level 3; otherwise null
     public record Table(
-            TableId id, TableDefinition definition, List<Partition> partitions, RoutineLoadBackup routineLoads) {
+            TableId id,
+            TableDefinition definition,
+            List<Partition> partitions,
+            RoutineLoadBackup routineLoads,
+            @Nullable String backupName) {
+        public Table(
+                TableId id, TableDefinition definition, List<Partition> partitions, RoutineLoadBackup routineLoads) {
+            this(id, definition, partitions, routineLoads, null);
+        }
+
         public Table withDefinition(String name, int replicaCount, int featureLevel) {
-            Map<String, String> properties =
-                    definition.renameTable(name, featureLevel).properties();
+            Map<String, String> properties = definition
+                    .renameTable(name, featureLevel, /* logIndex= */ 0)
+                    .properties();
             return new Table(
                     id,
                     new TableDefinition(name, definition.schema(), replicaCount, properties),
                     partitions,
-                    routineLoads);
+                    routineLoads,
+                    featureLevel >= FeatureLevel.LEVEL_3 ? definition.name() : null);
         }
 
         private Table mapTablets(UnaryOperator<Tablet> mapper) {
@@ -43,7 +56,7 @@ public record SnapshotManifest(
                             partition.tablets().stream().map(mapper).toList(),
                             partition.bucketCount()))
                     .toList();
-            return new Table(id, definition, mapped, routineLoads);
+            return new Table(id, definition, mapped, routineLoads, backupName);
         }
     }
 

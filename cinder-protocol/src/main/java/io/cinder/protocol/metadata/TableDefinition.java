@@ -43,15 +43,23 @@ public record TableDefinition(String name, TableSchema schema, int replicaCount,
                 .toList();
     }
 
+    /// Returns the log index at which the table lost one of [#listFormerNames], or 0 if it has no such former name.
+    public long getRenameIndex(String formerName) {
+        String logIndex = properties.getOrDefault(FORMER_NAME_PREFIX + formerName, "");
+        return logIndex.isEmpty() ? 0 : Long.parseLong(logIndex);
+    }
+
     /// Like [#withName], and records the current name as a former one.
-    public TableDefinition renameTable(String newName, int featureLevel) {
+    ///
+    /// @param logIndex of the rename; 0 for a restored copy, which never had the name
+    public TableDefinition renameTable(String newName, int featureLevel, long logIndex) {
         if (featureLevel < FeatureLevel.LEVEL_3
                 || newName.equalsIgnoreCase(name)
                 || StagingTable.findTimeout(name).isPresent()) {
             return withName(newName);
         }
         Map<String, String> newProperties = new TreeMap<>(properties);
-        newProperties.put(FORMER_NAME_PREFIX + name.toLowerCase(Locale.ROOT), "");
+        newProperties.put(FORMER_NAME_PREFIX + name.toLowerCase(Locale.ROOT), Long.toString(logIndex));
         newProperties.remove(FORMER_NAME_PREFIX + newName.toLowerCase(Locale.ROOT));
         return new TableDefinition(newName, schema, replicaCount, newProperties);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.support.RawRequest;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @ExtendWith(SharedCluster.class)
 class RestoredCommitTest {
     private static final String SUCCESS = "\"Success\"";
+    private static final String DUPLICATE = "Label Already Exists";
+    private static final String CONFLICT = "LABEL_CONFLICT";
     private static final String NOT_FOUND = "TRANSACTION_NOT_FOUND";
 
     private final TestCluster cluster;
@@ -80,6 +83,122 @@ class RestoredCommitTest {
         executeSql("ALTER TABLE other RENAME archived", "DROP TABLE items");
         assertThat(commitById(id)).contains(SUCCESS);
         assertThat(commitByLabel(1)).contains(SUCCESS);
+    }
+
+    @Test
+    void acceptsResentBatchesInCopyThatReplacedItsTable() {
+        long earlierId = commitBatch(1);
+        runBackup("first");
+        pushBatch("items", 2);
+        long laterId = commitBatch(3);
+        swapInCopy("first", "replaced");
+
+        assertThat(commitById(earlierId)).contains(SUCCESS);
+        assertThat(commitById(laterId)).contains(NOT_FOUND);
+        assertThat(commitByLabel(3)).contains(NOT_FOUND);
+        assertThat(client.getLabelState("batch-2")).isEqualTo("UNKNOWN");
+        assertThat(pushBatch("replaced", 2)).contains(DUPLICATE);
+        assertThat(pushBatch("items", 1)).contains(DUPLICATE);
+        assertThat(pushBatch("items", 2)).contains(SUCCESS);
+        assertThat(pushBatch("items", 2)).contains(DUPLICATE);
+        commitBatch(3);
+        assertThat(commitByLabel(3)).contains(SUCCESS);
+        assertThat(client.readBatchIds()).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void doesNotConfirmAbortedResendWithCommitOfReplacedTable() {
+        runBackup("first");
+        long id = commitBatch(1);
+        swapInCopy("first", "replaced");
+        client.sendSecondPhase(0, "abort", client.precommitBatch(0, 1));
+
+        assertThat(commitByLabel(1)).contains("already aborted");
+        assertThat(client.sendStep(0, "commit", "batch-1")).isEqualTo("FAILED");
+        assertThat(client.getLabelState("batch-1")).isEqualTo("ABORTED");
+        executeSql("ALTER TABLE items SWAP WITH replaced");
+        assertThat(commitByLabel(1)).contains("already aborted");
+        assertThat(commitById(id)).contains(SUCCESS);
+    }
+
+    @Test
+    void refusesRetriesOfBatchesThatTheReplacedTableDidNotLoadUnderItsName() {
+        pushBatch("items", 1);
+        executeSql("ALTER TABLE items RENAME archived", Batches.CREATE_TABLE);
+        runBackup("first");
+        pushBatch("items", 2);
+        executeSql("ALTER TABLE items RENAME replaced");
+        pushBatch("replaced", 3);
+        runRestore("first", "items");
+
+        assertThat(pushBatch("items", 1)).contains(CONFLICT);
+        assertThat(pushBatch("archived", 2)).contains(CONFLICT);
+        assertThat(pushBatch("items", 2)).contains(SUCCESS);
+        assertThat(pushBatch("items", 3)).contains(CONFLICT);
+        assertThat(client.getLabelState("batch-3")).isEqualTo("VISIBLE");
+
+        executeSql("ALTER TABLE items SWAP WITH replaced");
+        long id = commitBatch(4);
+        executeSql("ALTER TABLE items SWAP WITH replaced");
+        assertThat(commitById(id)).contains(SUCCESS);
+        assertThat(pushBatch("items", 4)).contains(CONFLICT);
+        assertThat(client.readBatchIds()).containsExactly(2);
+    }
+
+    @Test
+    void acceptsResentBatchesThatOtherCopiesHave() {
+        runBackup("first");
+        long id = commitBatch(1);
+        runBackup("second");
+        runRestore("second", "items AS inspected");
+        swapInCopy("first", "original");
+        runBackup("third");
+        pushBatch("items", 2);
+        swapInCopy("third", "first_copy");
+
+        assertThat(commitById(id)).contains(NOT_FOUND);
+        commitBatch(1);
+        assertThat(pushBatch("items", 2)).contains(SUCCESS);
+        assertThat(client.readBatchIds()).containsExactly(1, 2);
+    }
+
+    @Test
+    void keepsIdLabelAndKindOfCommitsThroughRestoresIntoNewDatabases() {
+        long id = commitBatch(1);
+        long onePhaseId = client.sendRequest(0, Batches.createPush(database, 2))
+                .get("TxnId")
+                .asLong();
+        for (String snapshotName : List.of("first", "second")) {
+            runBackup(snapshotName);
+            executeSql("DROP DATABASE " + database + " FORCE");
+            runRestore(snapshotName, "items");
+            long restoredId =
+                    client.sendPrecommit(0, "batch-1", "").get("TxnId").asLong();
+
+            for (long knownId : List.of(id, restoredId)) {
+                assertThat(commitById(knownId)).contains(SUCCESS);
+                assertThat(client.sendSecondPhase(0, "abort", knownId)).contains("it has committed");
+                assertThat(sendRequest(
+                                client.createSecondPhase("commit", knownId).withHeader("label", "other")))
+                        .contains("does not have label");
+            }
+            assertThat(commitByLabel(1)).contains(SUCCESS);
+            assertThat(commitById(onePhaseId)).contains(NOT_FOUND);
+            assertThat(commitByLabel(2)).contains("not a two-phase transaction");
+        }
+        assertThat(TwoPhaseClient.createWithTable(cluster).sendSecondPhase(0, "commit", id))
+                .contains("not found");
+    }
+
+    private void swapInCopy(String snapshotName, String replacedName) {
+        runRestore(snapshotName, "items AS " + replacedName);
+        executeSql("ALTER TABLE items SWAP WITH " + replacedName);
+    }
+
+    private String pushBatch(String tableName, int batchId) {
+        String rows = Batches.formatRows(batchId, Batches.ROW_COUNT);
+        return cluster.sendRequest(0, Batches.createPush(database, tableName, Batches.getLabel(batchId), rows))
+                .body();
     }
 
     private long commitBatch(int batchId) {
