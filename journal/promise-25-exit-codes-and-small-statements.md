@@ -23,4 +23,9 @@
 load writes. A loader now claims each partition without commits by `CreatePartitions`. From feature level 3,
 `UnusedPartitionRemover` drops one that a claim created once its table has no open transaction up to the last claimant. A timer
 instead could abort the push's own retry, as in CRASH-28. The test is `UnusedPartitionTest`. A load into an existing empty partition
-costs up to two more log entries. Partitions that a file load created still stay.
+costs up to two more log entries.
+
+That fix missed two cases. File loads did not claim the partitions that they created, and now do. A prepared transaction counted as a
+possible claimant of all newer partitions for as long as it stayed open, and now keeps only those of its manifest. While one has an
+uncommitted partition, each pass of the leader reads its table's manifests. The tests are
+`FileLoadFaultTest.dropsPartitionOfJobThatIsCancelledWhileMerging` and `UnusedPartitionTest`.

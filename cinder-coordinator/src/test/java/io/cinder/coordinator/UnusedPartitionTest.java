@@ -14,6 +14,10 @@ import io.cinder.protocol.transaction.CreatePartitions;
 import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.Overwrite;
+import io.cinder.protocol.twophase.BeginTwoPhase;
+import io.cinder.protocol.twophase.FinishWrite;
+import io.cinder.protocol.twophase.PrepareTransaction;
+import io.cinder.protocol.twophase.WriterId;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -89,6 +93,27 @@ class UnusedPartitionTest {
                 new LoadCounters(0, 0, 0, 0),
                 List.of(),
                 List.of()));
+    }
+
+    @Test
+    void keepsOnlyTheWrittenPartitionOfOlderTransactionOnceItIsPrepared() {
+        var writer = new WriterId(cluster.nodes.getFirst().incarnation, 1);
+        BeginTransaction begin = cluster.createBegin(table, "older");
+        cluster.call(new BeginTwoPhase(begin, writer, null, null));
+        TransactionId failedId = claimPartitions(List.of(0L, 1L));
+        CommitTransaction older = cluster.prepareLoad(begin, 1);
+        cluster.call(new AbortTransaction(failedId, "disconnected"));
+        cluster.advanceSeconds(2);
+        assertThat(cluster.readTable(table).partitions()).containsKey(1L);
+
+        cluster.call(new FinishWrite(writer, older, 0));
+        cluster.call(new PrepareTransaction(
+                older.transactionId(), 1, older.acknowledgements(), PrepareTransaction.NO_TIMEOUT));
+        cluster.group.electReloadedLeader();
+        cluster.advanceSeconds(2);
+
+        assertThat(cluster.readTable(table).partitions()).containsOnlyKeys(1L);
+        assertThat(cluster.call(older)).isInstanceOf(CommitTransaction.Committed.class);
     }
 
     private TransactionId claimPartitions(List<Long> keys) {

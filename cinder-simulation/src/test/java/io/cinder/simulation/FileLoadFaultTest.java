@@ -27,10 +27,12 @@ import io.cinder.protocol.fileload.FileLoadSpec;
 import io.cinder.protocol.fileload.FileLoadStatus;
 import io.cinder.protocol.fileload.ListFileLoads;
 import io.cinder.protocol.fileload.SubmitFileLoad;
+import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.ReadSnapshot;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.transaction.AbortTransaction;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.TransactionRecord;
@@ -192,6 +194,24 @@ class FileLoadFaultTest {
     }
 
     @Test
+    void dropsPartitionOfJobThatIsCancelledWhileMerging() {
+        cluster.getNodes().forEach(node -> node.getProcess().stallWorkers(EnumSet.of(WorkClass.BACKGROUND)));
+        submitJob("nightly", formatRows(500), 5, null);
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(countPartitions()).isOne();
+
+        call(new AbortTransaction(pollNewestJob(_ -> true).transaction().id(), "cancelled"));
+        cluster.getNodes().forEach(node -> node.getProcess().resumeWorkers());
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(countPartitions()).isZero();
+
+        submitJob("nightly", formatRows(500), 5, null);
+        assertThat(awaitCommit().progress().counters().loadedRowCount()).isEqualTo(500);
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(countPartitions()).isOne();
+    }
+
+    @Test
     void avoidsNodeWhoseDiskHangs() {
         cluster.getNodes().getLast().getProcess().stallWorkers(EnumSet.allOf(WorkClass.class));
         submitJob("first", formatRows(500), 50, null);
@@ -336,6 +356,22 @@ class FileLoadFaultTest {
                 .filter(process -> process.getName().equals(name))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private int countPartitions() {
+        MetadataClient metadata = cluster.getNodes()
+                .getFirst()
+                .findServices()
+                .orElseThrow()
+                .loader()
+                .node()
+                .metadata();
+        return simulation
+                .await(metadata.takeSnapshot(List.of(table.id()), TIMEOUT))
+                .tables()
+                .get(table.id())
+                .partitions()
+                .size();
     }
 
     private static String formatRows(int rowCount) {

@@ -274,7 +274,7 @@ public final class FileLoadCommands {
                 .filter(key -> table.findPartition(key).isEmpty())
                 .toList();
         checkLimit("new partitions", missingKeys.size(), MAX_NEW_PARTITION_COUNT);
-        transactionCommands.createPartitions(new CreatePartitions(job.getId(), missingKeys));
+        transactionCommands.createPartitions(new CreatePartitions(job.getId(), missingKeys, /* dropsIfUnused= */ true));
     }
 
     private static void checkSameLoad(

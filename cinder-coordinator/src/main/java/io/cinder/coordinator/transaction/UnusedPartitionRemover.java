@@ -10,8 +10,10 @@ import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TableId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.rpc.Empty;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,7 +22,8 @@ import java.util.stream.Stream;
 ///
 /// A loader claims each partition without commits by [CreatePartitions] before it writes there. So once no claimant is
 /// open, no transaction has rows in the partition, and a later one creates it again. File loads and overwrites use
-/// existing partitions without a claim, so their tables wait.
+/// existing partitions without a claim, so their tables wait. A prepared transaction writes no more, so it keeps only
+/// the partitions of its manifest.
 public record UnusedPartitionRemover(
         CatalogState catalog, TabletDirectory tablets, OpenTransactions transactions, Predicate<TableId> hasFileLoad)
         implements LeaderTask {
@@ -53,16 +56,30 @@ public record UnusedPartitionRemover(
 
     private List<PartitionState> selectUnused(Stream<PartitionState> claimed) {
         Map<TableId, Long> minOpenIds = transactions.getTransactions().stream()
+                .filter(open -> !open.isPrepared())
                 .collect(Collectors.toMap(
                         open -> open.request().tableId(),
                         open -> open.request().overwrite() == null ? open.id().value() : 0L,
                         Math::min));
+        Map<TableId, Set<PartitionId>> preparedIdsByTable = new HashMap<>();
         return claimed.filter(partition -> !partition.hasCommits()
                         && !partition.isDropped()
                         && partition.getLastClaimantId()
                                 < minOpenIds.getOrDefault(partition.getTable().getId(), Long.MAX_VALUE)
                         && !hasFileLoad.test(partition.getTable().getId()))
+                .filter(partition -> !preparedIdsByTable
+                        .computeIfAbsent(partition.getTable().getId(), this::collectRecordedPartitionIds)
+                        .contains(partition.getId()))
                 .limit(MAX_DROPS_PER_PASS)
                 .toList();
+    }
+
+    private Set<PartitionId> collectRecordedPartitionIds(TableId tableId) {
+        return transactions
+                .streamTwoPhase(tableId)
+                .flatMap(transaction -> transaction.getRecordedManifests().stream())
+                .flatMap(manifest -> tablets.findTablet(manifest.tabletId()).stream())
+                .map(tablet -> tablet.getPartition().getId())
+                .collect(Collectors.toSet());
     }
 }
