@@ -35,5 +35,15 @@ of at least `1e15`. A smaller one keeps its digits as written, as before.
 every arithmetic operand with the error that a later rounding hides (`Tolerances`), skips the unselected operands of an extremum,
 and accepts a cast of an integer below 2^53. The message names a cast through `CHAR`, which loads no longer remove.
 
-Its cost: a sum or cast of a large DOUBLE is now also refused inside a product or an unrounded quotient. A rounded quotient with a
-variable divisor, and the argument of a function such as `SQRT`, count as floating-point computations, whose result alone is checked.
+Its cost: a sum or cast of a large DOUBLE is now also refused inside a product or an unrounded quotient.
+
+**Functions and variable divisors.** `ROUND((id - large) / divisor)` stored 0 for 7, and `SQRT(id - large)` 0 for 2, because their
+tolerances depend on the row and were taken as unlimited. The twin was a product of two columns within a rounded quotient.
+`ErrorEstimator` now computes such a call together with a bound of its error, and `ErrorColumns` carries that bound through groups,
+windows, joins and `UNION ALL`. Tests: `StoredErrorsTest`, and the two above.
+
+Rejected: a tolerance of 0 refuses correct percentages of large sums. A tolerance expression for each operand repeats the divisor,
+and so can exceed the limit of a plan's size.
+
+Its cost: such a `DOUBLE` aggregate or window is computed twice, once for its error. Below `UNION`, `INTERSECT`, `EXCEPT`, a restricted
+view or an input that a subquery reads again, the tolerance is 0, so a sum or cast of a large DOUBLE is refused there.

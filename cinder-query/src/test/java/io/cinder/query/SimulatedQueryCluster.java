@@ -73,6 +73,15 @@ final class SimulatedQueryCluster {
 
     static QuerySession createSession(
             @Nullable Integer replicaNumber, boolean storesResult, Duration timeout, QueryCancellation cancellation) {
+        return createSession(replicaNumber, storesResult, timeout, cancellation, Set.of());
+    }
+
+    private static QuerySession createSession(
+            @Nullable Integer replicaNumber,
+            boolean storesResult,
+            Duration timeout,
+            QueryCancellation cancellation,
+            Set<Integer> exactColumnIndexes) {
         return new QuerySession(
                 "db",
                 "root",
@@ -83,8 +92,12 @@ final class SimulatedQueryCluster {
                 SessionValues.NONE,
                 cancellation,
                 storesResult,
-                Set.of(),
+                exactColumnIndexes,
                 null);
+    }
+
+    static QuerySession createInsertSession(Set<Integer> exactColumnIndexes) {
+        return createSession(null, true, Duration.ofDays(1), new QueryCancellation(), exactColumnIndexes);
     }
 
     static List<List<Object>> readRows(QueryResult result) {

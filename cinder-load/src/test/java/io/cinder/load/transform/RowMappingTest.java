@@ -317,6 +317,10 @@ class RowMappingTest {
             60,0                   | id = cast(power(2, x) AS BIGINT) div 1000000000 | 1152921504
             60,0                   | id = cast(cast(power(2, x) AS CHAR) AS DECIMAL(38, 0)) | 1152921504606847000
             1234567890123456789,18 | id = round(x / power(10, y))       | 1
+            1152921504606846983,60 | id = round((x - power(2, y)) / (y - 59)) |
+            1152921504606846983,60 | id = round((x - power(2, y)) / x)  | 0
+            1152921504606846980,60 | id = sqrt(x - power(2, y))         |
+            1152921504606846980,60 | id = round(sqrt((x + power(2, y)) / 2)) | 1073741824
             """)
     void storesTheExactIntegerOrRejectsItsRow(String fields, String assignment, @Nullable String expected) {
         Outcome outcome = load(WIDE_TABLE, fields, Map.of("columns", listFields(assignment) + ", " + assignment));
@@ -360,7 +364,8 @@ class RowMappingTest {
             """)
     void loadsEveryValueOfADoubleClock(double start, String seconds) {
         for (int index = 0; index < 20; index++) {
-            String row = "1," + BigDecimal.valueOf(start + index * Math.ulp(start)).toPlainString();
+            String row =
+                    "1," + BigDecimal.valueOf(start + index * Math.ulp(start)).toPlainString();
 
             Outcome outcome =
                     load(WIDE_TABLE, row, Map.of("columns", "id, x, sold_at = from_unixtime(%s)".formatted(seconds)));

@@ -20,6 +20,11 @@ public final class DoubleGuard {
 
     public static final String GUARD_ADDEND = "$guard_addend";
 
+    /// The calls of a logical plan that stand for [#bindError] and [#attachError].
+    public static final String ESTIMATE_ERROR = "$estimate_error";
+
+    public static final String ATTACH_ERROR = "$attach_error";
+
     private static final Set<String> ADDITIVE_FUNCTIONS = Set.of("+", "-", "%", "mod");
 
     /// An operand of `LEAST` or `GREATEST` that is this far from the result is not selected with any last digits.
@@ -55,6 +60,16 @@ public final class DoubleGuard {
         if (!(expression instanceof Expression.Call call) || !isNumber(call.type()) || Double.isInfinite(tolerance)) {
             return expression;
         }
+        if (Tolerances.dependOnRow(
+                call.function(),
+                call.arguments().size(),
+                index -> Tolerances.findConstant(call.arguments().get(index)),
+                tolerance)) {
+            return ErrorEstimator.mayHaveError(call)
+                    ? new Expression.Call(
+                            ErrorEstimator.CHECK_ERROR, List.of(call, Expression.Constant.of(tolerance)), call.type())
+                    : call;
+        }
         List<Expression> operands = new ArrayList<>();
         for (int index = 0; index < call.arguments().size(); index++) {
             Expression operand = call.arguments().get(index);
@@ -68,7 +83,7 @@ public final class DoubleGuard {
         return new Expression.Call(call.function(), List.copyOf(operands), call.type());
     }
 
-    private static double deriveTolerance(Expression.Call call, int index, double tolerance) {
+    static double deriveTolerance(Expression.Call call, int index, double tolerance) {
         List<Expression> operands = call.arguments();
         return isCast(call)
                 ? Tolerances.deriveForCast(call.type(), tolerance)
@@ -100,6 +115,45 @@ public final class DoubleGuard {
         return addend.type().equals(DataType.DOUBLE) ? addCheck(guarded, false, tolerance) : guarded;
     }
 
+    /// Returns the error of `value`, as [ErrorEstimator] defines it, or an untyped NULL if no row can have one.
+    ///
+    /// @param isAddend whether `value` is the argument of `SUM`, and so is itself checked
+    static Expression bindError(Expression value, boolean isAddend) {
+        Expression estimated = isAddend && value.type().equals(DataType.DOUBLE)
+                ? new Expression.Call("+", List.of(value, Expression.Constant.of(0.0)), DataType.DOUBLE)
+                : value;
+        return ErrorEstimator.mayHaveError(estimated)
+                ? new Expression.Call(ErrorEstimator.GET_ERROR, List.of(estimated), DataType.DOUBLE)
+                : Expression.Constant.NULL;
+    }
+
+    /// Returns `column`, for which an earlier operator has computed `error` with [#bindError].
+    static Expression attachError(Expression column, Expression error) {
+        return isNumber(column.type()) && error.type().equals(DataType.DOUBLE)
+                ? new Expression.Call(ErrorEstimator.SET_ERROR, List.of(column, error), column.type())
+                : column;
+    }
+
+    /// Returns the error that `value` has as an operand of `call`, for which [#checksOperands] is true.
+    static double getOperandError(Expression.Call call, @Nullable Object value) {
+        return value instanceof Number number && isInexact(number, isCast(call), 0)
+                ? Math.abs(number.doubleValue())
+                        * (number instanceof Float ? FLOAT_RELATIVE_ERROR : DOUBLE_RELATIVE_ERROR)
+                : 0;
+    }
+
+    /// Fails unless `value` is a DOUBLE whose first 15 digits `error` does not reach. No further digit is stored.
+    static void checkError(@Nullable Object value, double error) {
+        if (!(value instanceof Double number) || error >= Math.abs(number) * DOUBLE_RELATIVE_ERROR) {
+            throw createFailure(value);
+        }
+    }
+
+    private static CinderException createFailure(@Nullable Object value) {
+        return new CinderException(
+                ErrorCode.INVALID_ROW, "value=%s: %s".formatted(value, ExactDoubles.INEXACT_DOUBLE_CAUSE));
+    }
+
     /// Returns whether a constant operand fails its check, which a folded `call` would no longer get.
     static boolean hasInexactConstant(Expression.Call call) {
         return checksOperands(call)
@@ -129,8 +183,7 @@ public final class DoubleGuard {
     private static Object checkDigits(Arguments row) {
         Object value = row.values()[0];
         if (isInexact(value, (Boolean) row.values()[1], row.getDouble(2))) {
-            throw new CinderException(
-                    ErrorCode.INVALID_ROW, "value=%s: %s".formatted(value, ExactDoubles.INEXACT_DOUBLE_CAUSE));
+            throw createFailure(value);
         }
         return value;
     }
@@ -144,7 +197,7 @@ public final class DoubleGuard {
                 : operand;
     }
 
-    private static boolean checksOperands(Expression.Call call) {
+    static boolean checksOperands(Expression.Call call) {
         return isCast(call)
                 ? isNumber(call.type()) && !TypeRules.isFloatingPoint(call.type())
                 : ADDITIVE_FUNCTIONS.contains(call.function()) && !isNegation(call);

@@ -105,6 +105,10 @@ public record ExpressionBinder(ZoneId timeZone, Instant currentTime, Mode mode) 
                 DoubleGuard.guardAddend(
                         call.getArgument(0, 2),
                         Tolerances.findConstant(arguments.getLast()).orElseThrow());
+            case DoubleGuard.ESTIMATE_ERROR ->
+                DoubleGuard.bindError(
+                        call.getArgument(0, 2), arguments.getLast().equals(Constant.TRUE));
+            case DoubleGuard.ATTACH_ERROR -> DoubleGuard.attachError(call.getArgument(0, 2), arguments.getLast());
             case RoundingGuard.GUARD_SECONDS ->
                 RoundingGuard.guardSeconds(call.getArgument(0, 2), arguments.getLast(), this);
             case RoundingGuard.IS_CLOCK_VALUE ->

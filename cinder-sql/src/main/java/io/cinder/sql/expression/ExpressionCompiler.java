@@ -31,15 +31,30 @@ record ExpressionCompiler(
     }
 
     private Evaluator compileCall(Expression.Call call) {
-        List<Evaluator> arguments =
-                call.arguments().stream().map(this::compileOperand).toList();
+        return switch (call.function()) {
+            case ErrorEstimator.CHECK_ERROR -> new ErrorEstimator(this).compileCheck(call);
+            case ErrorEstimator.GET_ERROR ->
+                new ErrorEstimator(this).compileErrors(call.arguments().getFirst());
+            case ErrorEstimator.SET_ERROR -> compileOperand(call.arguments().getFirst());
+            default ->
+                compileCall(
+                        call,
+                        call.arguments().stream().map(this::compileOperand).toList());
+        };
+    }
+
+    Evaluator createKernel(Expression.Call call) {
+        return customKernels.apply(call).orElseGet(() -> Kernels.createKernel(call, meter, work));
+    }
+
+    Evaluator compileCall(Expression.Call call, List<Evaluator> arguments) {
         return switch (call.function()) {
             case "case" -> batch -> Conditionals.evaluateCase(arguments, call.type(), batch, meter);
             case "coalesce" -> batch -> Conditionals.evaluateCoalesce(arguments, call.type(), batch, meter);
             case "and" -> batch -> Conditionals.evaluateConnective(arguments, 0, batch);
             case "or" -> batch -> Conditionals.evaluateConnective(arguments, 1, batch);
             default -> {
-                Evaluator kernel = customKernels.apply(call).orElseGet(() -> Kernels.createKernel(call, meter, work));
+                Evaluator kernel = createKernel(call);
                 yield batch -> kernel.evaluateBatch(Evaluator.projectBatch(arguments, batch));
             }
         };

@@ -20,7 +20,21 @@ public final class Tolerances {
         return TypeRules.isExact(type) ? applyRounding(tolerance, type.scale()) : tolerance;
     }
 
-    /// Returns the tolerance of the operand at `index`.
+    /// Returns whether the tolerances of the operands differ by row, as that of `x` does in `ROUND(x / y)`. The
+    /// parameters are those of [#deriveForOperand].
+    public static boolean dependOnRow(
+            String function, int operandCount, IntFunction<OptionalDouble> findConstant, double tolerance) {
+        return switch (function) {
+            case "*", "/" ->
+                tolerance > 0
+                        && findConstant.apply(operandCount - 1).isEmpty()
+                        && (function.equals("/") || findConstant.apply(0).isEmpty());
+            case "div" -> false;
+            default -> ErrorEstimator.scalesErrors(function) || function.equals(ErrorEstimator.SET_ERROR);
+        };
+    }
+
+    /// Returns the tolerance of the operand at `index`, for a call whose tolerances do not [#dependOnRow].
     ///
     /// @param findConstant returns the value of the operand at an index, if it is a constant
     /// @param tolerance that of the result of `function`
@@ -37,12 +51,8 @@ public final class Tolerances {
                         : tolerance;
             case "*" -> factor == 0 ? UNLIMITED : tolerance / factor;
             case "div" -> index == 0 ? applyRounding(tolerance, 0) * factor : tolerance;
-            case "/" -> {
-                // A rounded ratio, such as a percentage, needs only the leading digits of its operands.
-                boolean isRatio = index == 1 || other.isEmpty();
-                yield isRatio && tolerance > 0 ? UNLIMITED : tolerance * factor;
-            }
-            default -> UNLIMITED;
+            case "/" -> tolerance * factor;
+            default -> ErrorEstimator.scalesErrors(function) ? 0 : UNLIMITED;
         };
     }
 

@@ -1,7 +1,5 @@
 package io.cinder.sql.planner;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Maps;
 import io.cinder.core.error.CinderException;
 import io.cinder.sql.expression.DoubleGuard;
@@ -10,16 +8,19 @@ import io.cinder.sql.expression.Tolerances;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /// Traces the values that a statement stores in integer and DECIMAL columns down its query, and applies [DoubleGuard]
 /// to each expression that computes their digits.
 public final class ExactColumns {
-    private static final Set<String> COUNTING_FUNCTIONS = Set.of("count", "ndv");
+    private static final Set<String> COUNTING_FUNCTIONS = Set.of("count", "ndv", "grouping", "ntile");
 
     private final ScalarTranslator translator;
 
@@ -29,6 +30,9 @@ public final class ExactColumns {
     private final Map<Scalar, Double> valueTolerances = new HashMap<>();
     private final Set<Scalar> addends = new HashSet<>();
 
+    /// The input columns that need [ErrorColumns], because their tolerances depend on the row.
+    private final Set<Integer> estimatedInputIds = new HashSet<>();
+
     private ExactColumns(ScalarTranslator translator) {
         this.translator = translator;
     }
@@ -36,40 +40,84 @@ public final class ExactColumns {
     /// @param translator evaluates the constants of the query
     /// @param columnIds the outputs of `node` whose digits are stored
     public static Relation addGuards(ScalarTranslator translator, Relation node, Set<Integer> columnIds) {
-        return guardColumns(translator, node, Maps.toMap(columnIds, _ -> 0.0));
+        return guardColumns(translator, node, Maps.toMap(columnIds, _ -> 0.0), Set.of());
     }
 
-    private static Relation guardColumns(ScalarTranslator translator, Relation node, Map<Integer, Double> tolerances) {
-        if (tolerances.isEmpty()) {
+    /// @param estimatedIds the columns of `node` that need [ErrorColumns]
+    private static Relation guardColumns(
+            ScalarTranslator translator, Relation node, Map<Integer, Double> tolerances, Set<Integer> estimatedIds) {
+        if (tolerances.isEmpty() && estimatedIds.isEmpty()) {
             return node;
         }
         var columns = new ExactColumns(translator);
-        node.getColumnIds().stream()
-                .filter(tolerances::containsKey)
-                .forEach(id -> columns.traceColumn(node, id, requireNonNull(tolerances.get(id))));
+        SequencedMap<Integer, Scalar> estimatedValues = new LinkedHashMap<>();
+        for (int columnId : node.getColumnIds()) {
+            List<Scalar> sources = listSources(node, columnId);
+            double tolerance = tolerances.getOrDefault(columnId, Tolerances.UNLIMITED);
+            sources.forEach(source -> columns.traceValue(source, tolerance));
+            if (estimatedIds.contains(columnId) && canAddColumns(node)) {
+                sources.forEach(columns::traceError);
+                estimatedValues.put(columnId, sources.getFirst());
+            } else if (estimatedIds.contains(columnId)) {
+                sources.forEach(source -> columns.traceValue(source, 0));
+            }
+        }
         List<Relation> inputs = new ArrayList<>();
         for (Relation input : node.getInputs()) {
-            inputs.add(guardColumns(translator, input, columns.inputTolerances));
+            Relation guarded = guardColumns(translator, input, columns.inputTolerances, columns.estimatedInputIds);
+            inputs.add(
+                    canAddColumns(node) || guarded.getColumnIds().equals(input.getColumnIds())
+                            ? guarded
+                            : new Relation.Project(guarded, Relation.copyColumns(input.getColumnIds())));
         }
-        return node.copyOperator(inputs, columns::addGuard);
+        var errors = ErrorColumns.of(node.withInputs(inputs));
+        return errors.addColumns(node.copyOperator(inputs, value -> columns.addGuard(value, errors)), estimatedValues);
     }
 
-    private void traceColumn(Relation node, int columnId, double tolerance) {
+    /// An error column would change which rows are equal, differ between the uses of a shared input, or reveal the
+    /// hidden operands of a view.
+    private static boolean canAddColumns(Relation node) {
+        return switch (node) {
+            case Relation.SetOperation operation -> operation.kind() == Relation.SetOperation.Kind.UNION_ALL;
+            case Relation.Shared _, Relation.Barrier _ -> false;
+            default -> true;
+        };
+    }
+
+    /// Returns the expressions from which `node` takes a column: one, or for a set operation one per input.
+    private static List<Scalar> listSources(Relation node, int columnId) {
         Scalar copy = new Scalar.ColumnReference(columnId);
-        switch (node) {
-            case Relation.Project project -> traceValue(project.outputs().getOrDefault(columnId, copy), tolerance);
-            case Relation.Window window -> traceValue(window.calls().getOrDefault(columnId, copy), tolerance);
-            case Relation.Aggregate aggregate ->
-                traceValue(
-                        aggregate
-                                .keys()
-                                .getOrDefault(columnId, aggregate.calls().getOrDefault(columnId, copy)),
-                        tolerance);
+        return switch (node) {
+            case Relation.Project project -> List.of(project.outputs().getOrDefault(columnId, copy));
+            case Relation.Window window -> List.of(window.calls().getOrDefault(columnId, copy));
+            case Relation.Aggregate step ->
+                List.of(step.keys().getOrDefault(columnId, step.calls().getOrDefault(columnId, copy)));
             case Relation.SetOperation operation -> {
                 int index = operation.columnIds().indexOf(columnId);
-                operation.inputColumnIds().forEach(ids -> inputTolerances.merge(ids.get(index), tolerance, Math::min));
+                yield operation.inputColumnIds().stream()
+                        .<Scalar>map(ids -> new Scalar.ColumnReference(ids.get(index)))
+                        .toList();
             }
-            default -> traceValue(copy, tolerance);
+            default -> List.of(copy);
+        };
+    }
+
+    /// Finds the input columns whose errors reach `value`.
+    private void traceError(Scalar value) {
+        switch (value) {
+            case Scalar.ColumnReference column -> estimatedInputIds.add(column.columnId());
+            case Scalar.Call call -> {
+                for (int index = 0; index < call.arguments().size(); index++) {
+                    if (Double.isFinite(deriveTolerance(call, index, 0))) {
+                        traceError(call.arguments().get(index));
+                    }
+                }
+            }
+            case Scalar.AggregateCall call ->
+                listAggregatedValues(call.function(), call.arguments()).forEach(this::traceError);
+            case Scalar.WindowCall call ->
+                listAggregatedValues(call.function(), call.arguments()).forEach(this::traceError);
+            default -> {}
         }
     }
 
@@ -80,6 +128,10 @@ public final class ExactColumns {
         valueTolerances.merge(value, tolerance, Math::min);
         switch (value) {
             case Scalar.ColumnReference column -> inputTolerances.merge(column.columnId(), tolerance, Math::min);
+            case Scalar.Call(String function, List<Scalar> operands)
+            when Tolerances.dependOnRow(
+                    function, operands.size(), index -> findNumber(operands.get(index)), tolerance) ->
+                traceError(value);
             case Scalar.Call call -> {
                 for (int index = 0; index < call.arguments().size(); index++) {
                     traceValue(call.arguments().get(index), deriveTolerance(call, index, tolerance));
@@ -99,13 +151,11 @@ public final class ExactColumns {
                     .orElse(tolerance);
         }
         return Tolerances.deriveForOperand(
-                call.function(),
-                index,
-                operands.size(),
-                other -> evaluateConstant(operands.get(other))
-                        .map(Tolerances::findConstant)
-                        .orElseGet(OptionalDouble::empty),
-                tolerance);
+                call.function(), index, operands.size(), other -> findNumber(operands.get(other)), tolerance);
+    }
+
+    private OptionalDouble findNumber(Scalar value) {
+        return evaluateConstant(value).map(Tolerances::findConstant).orElseGet(OptionalDouble::empty);
     }
 
     private Optional<Expression> evaluateConstant(Scalar value) {
@@ -123,16 +173,27 @@ public final class ExactColumns {
         if (function.equals("sum")) {
             addends.addAll(arguments);
         }
-        if (!COUNTING_FUNCTIONS.contains(function) && !arguments.isEmpty()) {
-            traceValue(arguments.getFirst(), tolerance);
-            // The second argument is an order or an offset, and the third the default of LAG or LEAD.
-            arguments.stream().skip(2).forEach(argument -> traceValue(argument, tolerance));
-        }
+        listAggregatedValues(function, arguments).forEach(argument -> traceValue(argument, tolerance));
     }
 
-    private Scalar addGuard(Scalar value) {
+    /// Returns whether the digits of the first of `arguments` reach the result of an aggregate or window function.
+    static boolean keepsDigits(String function, List<Scalar> arguments) {
+        return !COUNTING_FUNCTIONS.contains(function) && !arguments.isEmpty();
+    }
+
+    private static List<Scalar> listAggregatedValues(String function, List<Scalar> arguments) {
+        // The second argument is an order or an offset, and the third the default of LAG or LEAD.
+        return keepsDigits(function, arguments)
+                ? Stream.concat(
+                                Stream.of(arguments.getFirst()),
+                                arguments.stream().skip(2))
+                        .toList()
+                : List.of();
+    }
+
+    private Scalar addGuard(Scalar value, ErrorColumns errors) {
         if (value instanceof Scalar.AggregateCall || value instanceof Scalar.WindowCall) {
-            return value.mapOperands(this::addGuard);
+            return value.mapOperands(operand -> addGuard(operand, errors));
         }
         Double tolerance = valueTolerances.get(value);
         boolean isAddend = addends.contains(value);
@@ -141,7 +202,7 @@ public final class ExactColumns {
         }
         return Scalar.createCall(
                 isAddend ? DoubleGuard.GUARD_ADDEND : DoubleGuard.GUARD_OPERANDS,
-                value,
+                errors.attachErrors(value),
                 new Scalar.Literal(Expression.Constant.of(tolerance)));
     }
 }

@@ -107,6 +107,9 @@ class InsertTest {
             SELECT CAST(large AS BIGINT) DIV 10, 0 FROM source                          | too few digits
             SELECT LEAST(id - large, 100), 0 FROM source                                | too few digits
             SELECT GREATEST(CAST(large AS BIGINT), 100), 0 FROM source                  | too few digits
+            SELECT ROUND((id - large) / SIGN(id)), 0 FROM source                        | too few digits
+            VALUES (SQRT(POWER(3, 38) + 1 - POWER(3, 38)), 0)                           | too few digits
+            SELECT SQRT(large + 1), 0 FROM source                                       | 1073741824
             SELECT LEAST(large + 1, 100), 0 FROM source                                 | 100
             SELECT GREATEST(CAST(-large AS BIGINT), 100), 0 FROM source                 | 100
             SELECT CAST(large AS BIGINT) DIV 1000000000, 0 FROM source                  | 1152921504
