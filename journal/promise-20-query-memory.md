@@ -24,7 +24,11 @@ of doubles can differ in the last digit from that of 0.2.0.
 the replicas, which failed even if the conditions kept three outer rows. After such a refusal, the query now runs again without
 that broadcast, so that `JoinKeyFilter` applies. That costs the time of the first attempt.
 
-**Remains.** If the outer rows have a plan of over 64 operators, a subquery that is correlated other than by equality also runs
-for the rows that an earlier subquery removes, and can raise their errors or time out. Without that limit in `OuterRows`, each
-such filter doubles the plan: the attempt made `plansManyFiltersWithCorrelatedSubqueries` exceed the node limit. A fix needs plans
+**Removed rows.** If the outer rows had a plan of over 64 operators, a subquery that is correlated other than by equality also ran
+for the rows that any earlier subquery removes, and raised their errors. Only filters of that same kind double the plan, so
+`OuterRows` now counts only the operators that they repeat, and always keeps the filters before them. Each such subquery runs those
+filters again. Test: `QueryPlanningTest.skipsCorrelatedSubqueryForRowsThatManyFiltersRemove`.
+
+**Remains.** Beyond 64 repeated operators, it still runs for the rows that are removed by the first filter of that kind or by a later
+subquery. Without the limit, `plansManyFiltersWithCorrelatedSubqueries` exceeded the node limit. A fix needs plans
 that share an input without repeating it, and without holding all its rows.

@@ -257,6 +257,17 @@ class QueryPlanningTest {
         assertRows("SELECT store FROM stores t WHERE TRUE" + condition.repeat(20), "1 2");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiterString = " -> ", textBlock = """
+            SELECT %1$s, %1$s + 1, %1$s + 2 FROM attributes a WHERE %2$s -> 3|4|5
+            SELECT value FROM attributes a WHERE %2$s AND %1$s > 0 AND %1$s > 1 AND %1$s > 2 -> 12
+            """)
+    void skipsCorrelatedSubqueryForRowsThatManyFiltersRemove(String sql, String expectedRows) {
+        String subquery = "(SELECT COUNT(*) FROM stores s WHERE s.store < CAST(a.value AS INT))";
+        String filters = "TRUE" + " AND a.unit IN (SELECT unit FROM attributes)".repeat(30);
+        assertRows(sql.formatted(subquery, filters), expectedRows);
+    }
+
     /// Without the outer rows, the join has 100 million rows.
     @Test
     void appliesCorrelatedJoinConditionBeforeJoin() {

@@ -18,8 +18,8 @@ final class OuterRows {
     /// @param source a part of `outer`, with at least its values of some columns
     private record DomainSource(Relation outer, Relation source) {}
 
-    /// Up to this size of the outer rows, a domain repeats their filters by earlier subqueries. Each repetition can
-    /// double the plan.
+    /// A domain repeats the filters of the outer rows by earlier subqueries. If those have domains too, each repetition
+    /// doubles the plan, so their domains may have only this many operators.
     private static final int MAX_REPEATED_OPERATOR_COUNT = 64;
 
     private final PlanContext context;
@@ -47,8 +47,10 @@ final class OuterRows {
         Decorrelated result = createKeyDecorrelator().tryDecorrelate(subquery).orElseGet(() -> {
             Set<Integer> columnIds = subquery.findOuterColumnIds();
             columnIds.retainAll(Set.copyOf(relation.getColumnIds()));
-            DomainSource split =
-                    findDomainSource(relation, columnIds, countOperators(relation) > MAX_REPEATED_OPERATOR_COUNT);
+            DomainSource split = findDomainSource(relation, columnIds, /* omitsFilters= */ false);
+            if (countDomainOperators(split.source()) > MAX_REPEATED_OPERATOR_COUNT) {
+                split = findDomainSource(relation, columnIds, /* omitsFilters= */ true);
+            }
             relation = split.outer();
             return new DomainDecorrelator(context, split.source(), columnIds).decorrelate(subquery);
         });
@@ -96,21 +98,30 @@ final class OuterRows {
                         .sum();
     }
 
+    private int countDomainOperators(Relation rows) {
+        return rows instanceof Relation.Aggregate step
+                        && step.keys().keySet().stream().anyMatch(context::isDomainColumn)
+                ? countOperators(rows)
+                : rows.getInputs().stream().mapToInt(this::countDomainOperators).sum();
+    }
+
     /// Omits the earlier subqueries where possible. Otherwise each subquery would double the size of the plan.
     ///
-    /// @param omitsFilters whether to omit also those that remove rows; the subquery is then computed for such rows
+    /// @param omitsFilters whether to omit also those that remove rows, from the first one with a domain;
+    ///     the subquery is then computed for such rows
     private DomainSource findDomainSource(Relation outer, Set<Integer> columnIds, boolean omitsFilters) {
+        boolean omitsFilter = omitsFilters && countDomainOperators(outer) > 0;
         boolean hasColumnsInFirstInput = switch (outer) {
             case Join join ->
                 join.isLookup()
-                        && (omitsFilters || join.keepsLeft())
+                        && (omitsFilter || join.keepsLeft())
                         && join.left().getColumnIds().containsAll(columnIds);
             case Relation.Window window -> Collections.disjoint(window.calls().keySet(), columnIds);
             case Relation.Project project ->
                 columnIds.stream()
                         .allMatch(columnId -> new ColumnReference(columnId)
                                 .equals(project.outputs().get(columnId)));
-            case Relation.Filter filter -> omitsFilters && filter.input() instanceof Join join && join.isLookup();
+            case Relation.Filter filter -> omitsFilter && filter.input() instanceof Join join && join.isLookup();
             default -> false;
         };
         if (!hasColumnsInFirstInput) {
