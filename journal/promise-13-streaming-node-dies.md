@@ -18,8 +18,14 @@ their hashes: partial aggregates differ between two runs. Requesting slices that
 
 **Cost.** The first row of such a tablet waits for its last, also below a local join with a `LIMIT`. A scan has up to four files.
 
-**Remains.** If the disk of the query's own node is also nearly full, stalled or failing, the rows are streamed as before. If
-it fails while a finished file is read, the query fails. `known_streaming.py` shows the first case.
+**Full or failing disks.** The rows were then streamed as before, and an unreadable file failed the query. `DistributedScan` now
+requests such a tablet again, and `ReturnedRows` skips the rows that were used, by their hashes. That needs a fragment whose rows
+are the same in each run. For any other, `RunningQuery` starts again if it has returned no row. It costs one hash for each row of a
+large tablet, and up to the memory of that tablet's buffer. Tests: `ScanFaultTest.replacesNodesThatDieWhileResultIsStreamed` and
+`continuesResultWhoseTemporaryFileBecomesUnreadable`.
+
+**Remains.** With such a disk, a query that has returned rows still fails if the interrupted fragment has a limit or an aggregate, or
+if its hashes did not fit: beyond 4 million rows of one tablet with a heap of 2 GiB. `known_streaming.py` shows the first case.
 
 **Regressions**, found by an independent test of the query fixes, run by a model:
 

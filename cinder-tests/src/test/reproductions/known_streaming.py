@@ -1,6 +1,6 @@
 """A query fails with one replica. Needs root.
 
-full_receiver_disk: the replica that streams a 60 MB tablet is killed, while the receiving node has 12% of its disk free.
+full_receiver_disk: the replica that streams a 60 MB tablet below a LIMIT is killed, while the receiving node has 12% of its disk free.
                     The control has an empty disk. Expected: all rows arrive.
 """
 
@@ -38,7 +38,7 @@ def add_receiver(deployment: Deployment) -> Server:
 def full_receiver_disk() -> str:
     enter_namespaces(network=False)
     deployment = Deployment(1, 3).start()
-    replicas, query = list(deployment.nodes), b"SELECT * FROM notes"
+    replicas, query = list(deployment.nodes), b"SELECT * FROM notes LIMIT %d" % ROW_COUNT
     deployment.execute_sql("CREATE TABLE notes (id BIGINT, note STRING) DISTRIBUTED BY HASH(id) BUCKETS 1")
     load_rows(deployment.clients[0], "notes", "notes", format_random_rows(0, ROW_COUNT))
     connection = add_receiver(deployment).client.open_request("POST", f"/api/sql?database={DATABASE}", {"Content-Length": str(len(query))}, 60)

@@ -15,6 +15,7 @@ import io.cinder.query.routing.RoutingConfig;
 import io.cinder.query.scan.ScanConfig;
 import io.cinder.testkit.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,6 +36,12 @@ class ScanFaultTest {
 
     private static final RoutingConfig STREAMING =
             SimulatedQueryCluster.CONFIG.routing().withResultLimits(400, 1, 1);
+
+    private static final String WIDE_ROWS_QUERY = "SELECT CONCAT(id % 50, '" + "x".repeat(400) + "') FROM t";
+
+    /// The rows of a tablet of [#WIDE_ROWS_QUERY] exceed the buffer, but their hashes fit.
+    private static final RoutingConfig HASHING =
+            SimulatedQueryCluster.CONFIG.routing().withResultLimits(400, 1, 2000);
 
     @Test
     void answersWhenOneNodeIsPausedAndAnotherIsKilled() {
@@ -308,6 +315,59 @@ class ScanFaultTest {
             fault.accept(cluster.processes.getFirst());
             assertThat(cluster.queryRows("SELECT id FROM t")).hasSize(1000).doesNotHaveDuplicates();
         }
+    }
+
+    /// The first query continues its rows, which have duplicates. The second has returned none, and starts again.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesNodesThatDieWhileResultIsStreamed(boolean isGrouped) {
+        String sql = isGrouped ? "SELECT id % 500, COUNT(*) FROM t GROUP BY 1" : WIDE_ROWS_QUERY;
+        List<String> expected =
+                createCluster(1).queryRows(sql).stream().sorted().toList();
+        for (int frameCount = 1; frameCount < 24; frameCount++) {
+            SimulatedQueryCluster cluster = createCluster(frameCount, 1 << 24, isGrouped ? STREAMING : HASHING);
+            cluster.processes.getFirst().getDisk().setCapacityBytes(1);
+            runAfterFrames(cluster, cluster.processes.get(1), frameCount, () -> {
+                cluster.processes.get(1).kill();
+                assertThatCode(cluster.tables::mergeSegments).doesNotThrowAnyException();
+                runAfterFrames(cluster, cluster.processes.get(2), 5, cluster.processes.get(2)::kill);
+            });
+            assertThat(cluster.queryRows(sql).stream().sorted())
+                    .as("frameCount=%d", frameCount)
+                    .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void continuesResultWhoseTemporaryFileBecomesUnreadable() {
+        assertThat(readRowsWithFailingDisk(HASHING).stream().sorted())
+                .isEqualTo(createCluster(1).queryRows(WIDE_ROWS_QUERY).stream()
+                        .sorted()
+                        .toList());
+    }
+
+    @Test
+    void failsRetryablyInsteadOfRepeatingRowsWhoseHashesDidNotFit() {
+        assertThatThrownBy(() -> readRowsWithFailingDisk(STREAMING))
+                .isInstanceOfSatisfying(
+                        CinderException.class,
+                        failure -> assertThat(failure.getCode().isRetryable()).isTrue())
+                .hasMessageContaining("did not fit");
+    }
+
+    private static List<String> readRowsWithFailingDisk(RoutingConfig routing) {
+        SimulatedQueryCluster cluster = createCluster(1, 1 << 24, routing);
+        List<String> rows = new ArrayList<>();
+        try (QueryResult result =
+                cluster.engine.executeQuery(WIDE_ROWS_QUERY, List.of(), SimulatedQueryCluster.createSession(null))) {
+            for (var batch = result.readBatch(); batch != null; batch = result.readBatch()) {
+                cluster.processes.getFirst().getDisk().setErrorProbability(1);
+                for (int row = 0; row < batch.getRowCount(); row++) {
+                    rows.add(String.valueOf(batch.getRow(row).getFirst()));
+                }
+            }
+        }
+        return rows;
     }
 
     private static void runAfterFrames(

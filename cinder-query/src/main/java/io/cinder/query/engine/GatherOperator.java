@@ -1,6 +1,7 @@
 package io.cinder.query.engine;
 
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.schema.DataType;
 import io.cinder.query.memory.MemoryAccount;
@@ -13,7 +14,9 @@ import io.cinder.query.routing.DistributedScan;
 import io.cinder.query.routing.ScanRouter;
 import io.cinder.query.routing.ScanTarget;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,12 @@ final class GatherOperator implements Operator {
     private final MemoryAccount batchMemory;
     private final StepProfile profile;
     private final CompletableFuture<DistributedScan> scan;
+    private final MemoryAccount hashMemory;
+
+    /// The hashes of a tablet replace the buffer that it had before it was accepted.
+    private final long maxHashBytes;
+
+    private final Map<TabletId, ReturnedRows> returnedRows = new HashMap<>();
     private Operator batches = EMPTY;
     private boolean hasLastBatches;
 
@@ -43,9 +52,29 @@ final class GatherOperator implements Operator {
         this.types = gather.getTypes();
         this.deadline = deadline;
         this.batchMemory = memory.openChild();
+        this.hashMemory = memory.openChild();
+        this.maxHashBytes = router.getMaxBufferedResultBytes();
         Duration timeout = deadline.checkActive();
+        boolean isRepeatable = gather.fragment().listSteps().stream().allMatch(GatherOperator::isRepeatable);
         this.scan = CompletableFuture.supplyAsync(
-                () -> router.startScan(gather.fragment(), targets, timeout, memory, deadline.getCpuMeter()), scheduler);
+                () -> {
+                    DistributedScan started =
+                            router.startScan(gather.fragment(), targets, timeout, memory, deadline.getCpuMeter());
+                    if (isRepeatable) {
+                        started.allowRepetition();
+                    }
+                    return started;
+                },
+                scheduler);
+    }
+
+    /// Returns whether every run of `step` gives the same rows, unlike a limit or a partial aggregate.
+    private static boolean isRepeatable(PlanNode step) {
+        return switch (step) {
+            case PlanNode.TabletScan _, PlanNode.EncodedRows _, PlanNode.Filter _, PlanNode.Project _ -> true;
+            case PlanNode.Join join -> !join.keepsRight();
+            default -> false;
+        };
     }
 
     @Override
@@ -55,12 +84,33 @@ final class GatherOperator implements Operator {
             batches = EMPTY;
             DistributedScan.Batches next =
                     deadline.awaitResult(scan.thenComposeAsync(DistributedScan::readBatches, scheduler));
-            batches = new EncodedBatches(next.encoded(), types, batchMemory);
+            batches = Operator.concatenateOperators(next.parts().stream()
+                    .map(part -> Operator.createLazily(() -> openPart(part)))
+                    .toList());
             hasLastBatches = next.isLast();
             profile.addFragmentStatistics(next.statistics());
             batch = batches.readBatch();
         }
         return batch;
+    }
+
+    private Operator openPart(DistributedScan.Part part) {
+        var input = new EncodedBatches(part.encoded(), types, batchMemory);
+        TabletId tabletId = part.repeatableTabletId();
+        if (tabletId == null) {
+            return input;
+        }
+        ReturnedRows rows = returnedRows.computeIfAbsent(
+                tabletId, _ -> new ReturnedRows(part.scanId(), hashMemory.openChild(), maxHashBytes));
+        rows.selectScan(part.scanId());
+        return () -> {
+            ColumnBatch batch = input.readBatch();
+            if (batch == null && part.isLast()) {
+                returnedRows.remove(tabletId);
+                rows.finishScan();
+            }
+            return batch == null ? null : rows.filterBatch(batch);
+        };
     }
 
     void close() {

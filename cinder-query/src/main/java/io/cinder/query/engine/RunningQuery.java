@@ -12,6 +12,7 @@ import io.cinder.query.ResultColumn;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
+import io.cinder.query.routing.InterruptedResultException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -102,15 +103,18 @@ final class RunningQuery implements QueryResult {
             try {
                 return runPlans(restartCount > 0);
             } catch (CinderException failure) {
-                if (failure.getCode() != ErrorCode.OVERLOADED
-                        || restartCount == MAX_RESTART_COUNT
-                        || !arbiter.canRestartHelp(resources)) {
+                boolean lacksMemory = failure.getCode() == ErrorCode.OVERLOADED;
+                boolean canRestartHelp =
+                        lacksMemory ? arbiter.canRestartHelp(resources) : failure instanceof InterruptedResultException;
+                if (!canRestartHelp || restartCount == MAX_RESTART_COUNT) {
                     throw failure;
                 }
                 discardExecution();
                 // A waiting query has no buffers, so from now on each execution is charged for them.
                 resources.getMemory().addBytes(restartCount == 0 ? -QueryAdmission.BASE_QUERY_BYTES : 0);
-                awaitRestart(failure);
+                if (lacksMemory) {
+                    awaitRestart(failure);
+                }
             }
         }
     }

@@ -2,12 +2,14 @@ package io.cinder.query.routing;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
@@ -42,8 +44,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// To bound memory, a scan with a large result is *split*: each attempt then has one tablet, and few run ahead of the
 /// reader. If even one tablet's result is too large to buffer, it goes to a [ResultSpool]. Without another
-/// replica, or if the disk cannot take it, it is accepted early and streamed. Replicas order their rows differently,
-/// so a failure of that node then fails the scan with a retryable error.
+/// replica, or if the disk cannot take it, it is accepted early and streamed. If that node or the spool then
+/// fails, the scan fails with a retryable error, unless its reader can skip repeated rows: see [#allowRepetition].
 public final class DistributedScan {
     /// The tablets of a split scan that may be requested but unread. Four nodes produce rows faster than a client
     /// reads.
@@ -54,9 +56,15 @@ public final class DistributedScan {
 
     private static final int REFUSALS_PER_DELAY = 4;
 
+    /// Consecutive batches of one attempt.
+    ///
+    /// @param repeatableTabletId if not null, a part with another `scanId` can start the rows of this tablet again
     /// @param encoded in the form of [io.cinder.core.batch.BatchCodec]
+    /// @param isLast whether the attempt ends with this part
+    public record Part(@Nullable TabletId repeatableTabletId, long scanId, List<ByteBuffer> encoded, boolean isLast) {}
+
     /// @param statistics those of the scans that end with these batches
-    public record Batches(List<ByteBuffer> encoded, List<StepStatistics> statistics, boolean isLast) {}
+    public record Batches(List<Part> parts, List<StepStatistics> statistics, boolean isLast) {}
 
     private final ScanRouter router;
     private final Environment environment;
@@ -78,6 +86,7 @@ public final class DistributedScan {
 
     private boolean isSplit;
     private boolean hasSpoolFailed;
+    private boolean allowsRepetition;
     private Cancellable deadlineTimer = () -> {};
 
     private @Nullable CompletableFuture<Batches> reader;
@@ -110,6 +119,11 @@ public final class DistributedScan {
         updateMemoryUsage();
         completeRead();
         return result;
+    }
+
+    /// Lets another attempt return all rows of a tablet whose result was interrupted. Call it before the first read.
+    public void allowRepetition() {
+        allowsRepetition = true;
     }
 
     public void close() {
@@ -320,7 +334,7 @@ public final class DistributedScan {
         long startNanos = attempt.scan().getStartNanos();
         router.getPeerHealth().recordResponse(attempt.scan().getNodeId(), startNanos);
         for (ScanTablet tablet : attempt.tablets()) {
-            tablet.markAccepted();
+            tablet.markAccepted(hasMorePages(attempt));
             for (ScanAttempt competitor : tablet.copyPendingAttempts()) {
                 discardAttempt(competitor);
                 if (competitor.scan().getStartNanos() - startNanos < 0) {
@@ -409,23 +423,28 @@ public final class DistributedScan {
             return;
         }
         reader = null;
-        List<ByteBuffer> batches = new ArrayList<>();
+        List<Part> parts = new ArrayList<>();
         List<StepStatistics> statistics = new ArrayList<>();
         while (failure == null && !readableAttempts.isEmpty()) {
             statistics.addAll(readableAttempts.element().scan().takeStatistics());
-            batches.addAll(consumeBatches(readableAttempts.remove()));
+            parts.add(consumeBatches(readableAttempts.remove()));
         }
         if (failure != null) {
             result.completeExceptionally(failure);
         } else {
-            result.complete(new Batches(batches, statistics, unreadTabletCount == 0));
+            result.complete(new Batches(parts, statistics, unreadTabletCount == 0));
         }
     }
 
-    private List<ByteBuffer> consumeBatches(ScanAttempt attempt) {
+    private Part consumeBatches(ScanAttempt attempt) {
         readerBytes += attempt.scan().getBufferedBytes();
-        List<ByteBuffer> batches = attempt.scan().takeBatches();
-        if (attempt.scan().isComplete() && !attempt.spool().hasBatches()) {
+        ScanTablet tablet = attempt.tablets().getFirst();
+        var part = new Part(
+                allowsRepetition && tablet.isReadInParts() ? tablet.getVersion().tabletId() : null,
+                attempt.scan().getScanId(),
+                attempt.scan().takeBatches(),
+                !hasMorePages(attempt));
+        if (part.isLast()) {
             attempt.spool().close();
             acceptedAttempts.remove(attempt);
             unreadTabletCount -= attempt.tablets().size();
@@ -438,9 +457,40 @@ public final class DistributedScan {
                         readableAttempts.add(attempt);
                         completeRead();
                     },
-                    this::failScan);
+                    error -> replaceAcceptedAttempt(attempt, error));
         }
-        return batches;
+        return part;
+    }
+
+    private static boolean hasMorePages(ScanAttempt attempt) {
+        return !attempt.scan().isComplete() || attempt.spool().hasBatches();
+    }
+
+    /// @param attempt has one tablet, like every attempt that is read in parts
+    private void replaceAcceptedAttempt(ScanAttempt attempt, CinderException error) {
+        ScanTablet tablet = Iterables.getOnlyElement(attempt.tablets());
+        boolean isSpooled = attempt.spool().getSizeBytes() > 0;
+        if (failure != null
+                || !tablet.hasSeveralReplicas()
+                || !(isSpooled || error.getCode().isRetryable())) {
+            failScan(error);
+            return;
+        }
+        if (!allowsRepetition) {
+            failScan(new InterruptedResultException(
+                    isSpooled ? ErrorCode.DISK_FAILURE : error.getCode(), error.getMessage(), error));
+            return;
+        }
+        acceptedAttempts.remove(attempt);
+        tablet.revokeAcceptance();
+        if (isSpooled) {
+            hasSpoolFailed = true;
+            discardAttempt(attempt);
+            sendMissingAttempts();
+        } else {
+            retryAttempt(attempt, error);
+        }
+        scheduleHedge(config.hedgeDelay().multipliedBy(SILENT_HEDGE_FACTOR));
     }
 
     private CompletableFuture<Void> readSpooledPage(ScanAttempt attempt) {

@@ -81,6 +81,10 @@ public final class ScanRouter {
         return () -> scans.stream().filter(DistributedScan::mayHaveSpooledRows).count();
     }
 
+    public long getMaxBufferedResultBytes() {
+        return config.maxBufferedResultBytes();
+    }
+
     void removeScan(DistributedScan scan) {
         tableIdsByScan.remove(scan);
     }

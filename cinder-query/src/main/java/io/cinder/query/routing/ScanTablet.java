@@ -18,6 +18,7 @@ final class ScanTablet {
     private final List<NodeId> failedNodeIds = new ArrayList<>();
     private final List<ScanAttempt> pendingAttempts = new ArrayList<>();
     private boolean isAccepted;
+    private boolean isReadInParts;
 
     /// The replica that reads this tablet while all are healthy, and so has its chunks cached.
     private final NodeId preferredNodeId;
@@ -65,9 +66,19 @@ final class ScanTablet {
         failedNodeIds.add(nodeId);
     }
 
-    void markAccepted() {
+    void markAccepted(boolean hasMorePages) {
         checkState(!isAccepted, "tabletId=%s was accepted twice", target.tabletId());
         isAccepted = true;
+        isReadInParts |= hasMorePages;
+    }
+
+    void revokeAcceptance() {
+        isAccepted = false;
+    }
+
+    /// Returns whether any attempt was accepted before its whole result was in memory.
+    boolean isReadInParts() {
+        return isReadInParts;
     }
 
     boolean isAccepted() {

@@ -45,7 +45,8 @@ final class RoutedScan {
     private static CompletableFuture<List<Payload.Row>> readPages(
             DistributedScan scan, TableSchema schema, List<Payload.Row> rows) {
         return scan.readBatches().thenCompose(batches -> {
-            batches.encoded()
+            batches.parts().stream()
+                    .flatMap(part -> part.encoded().stream())
                     .forEach(encodedBatch ->
                             addRows(BatchCodec.decodeBatch(encodedBatch, schema.getColumnTypes()), schema, rows));
             return batches.isLast() ? CompletableFuture.completedFuture(rows) : readPages(scan, schema, rows);
