@@ -1,7 +1,7 @@
 """Valid queries that fail.
 
 filtered_outer_rows: a correlated subquery casts a value of a row that ten subqueries, correlated by inequalities, remove. The control has one.
-own_scan_memory: a sort fits if the query and its scan run on different nodes. The node with the only replica runs both.
+own_scan_memory: a query fits if it and its scan run on different nodes. The node with the only replica runs both.
                  Expected: no permanent error for a query that can fit.
 """
 
@@ -23,9 +23,10 @@ def filtered_outer_rows(cluster: Cluster) -> str:
 
 def own_scan_memory(cluster: Cluster) -> str:
     cluster.clients[0].execute_sql("CREATE TABLE notes (id BIGINT, note STRING) DISTRIBUTED BY HASH(id) BUCKETS 1 PROPERTIES ('replication_num' = '1')")
-    load_rows(cluster.clients[0], "notes", "notes", format_random_rows(0, 20_000))
-    for repeat_count in range(5, 60, 2):
-        query = f"SELECT SUM(LENGTH(wide)) FROM (SELECT CONCAT(note{', note' * repeat_count}) wide FROM notes ORDER BY wide LIMIT 20000) sorted"
+    load_rows(cluster.clients[0], "notes", "notes", format_random_rows(0, 4000))
+    for repeat_count in (round(10 * 1.15**exponent) for exponent in range(30)):
+        total = f"SUM(LENGTH(CONCAT(note{', note' * repeat_count})))"
+        query = f"SELECT {total} FROM (SELECT note FROM notes UNION ALL SELECT {total} FROM notes) united"
         results = [get_rows_or_error(client, query) for client in cluster.clients]
         errors = [result for result in results if isinstance(result, str)]
         if len(errors) == len(results):
