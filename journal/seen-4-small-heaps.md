@@ -1,6 +1,6 @@
 # SEEN-4: nodes of 96 and 128 MiB ran out of heap
 
-**Found by** the runs in [Scale](scale.md). **Reproduced twice. The cause is known, and not fixed.**
+**Found by** the runs in [Scale](scale.md). It was reproduced twice.
 
 All runs had `--small-footprint` and at most 8 cores, which other work shared.
 
@@ -21,7 +21,14 @@ All runs had `--small-footprint` and at most 8 cores, which other work shared.
 reserves memory only for its inputs. Two belong to `RowsetExporter.extractRequestedVersions`, which serves the repair of a peer
 that missed pushes. Those reserve nothing, and only the worker threads limit their number.
 
-**Not attempted.** Exports should wait on the event loop for a reservation that includes the scratch arrays. A semaphore in
-`MergerPool` was rejected, because the merges of a hanging disk would never return their permits (PROMISE-10).
+**Fix.** An extraction reserves an estimate of its scratch arrays and row groups in the pool of compaction. One may always run.
+If a further one does not fit, the node sends the whole rowset, which needs no merge. So repair never waits for memory.
 
-**Avoidance.** Use heaps of at least 512 MiB, on which no run ended a node.
+**Rejected.** A semaphore in `MergerPool`, or a queue of exports: the merges of a hanging disk would never return their permits
+(PROMISE-10).
+
+**Test.** `RowsetExporterTest`. The runs above fail too rarely to confirm the fix, and were not repeated.
+
+**Cost.** While memory is scarce, repair sends more bytes.
+
+**Unchanged.** A compaction reserves memory only for its inputs. The size of the heap limits how many run at once.

@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.membership.NodeIncarnation;
@@ -46,6 +47,7 @@ public final class RepairSource {
     private final int epoch;
     private final int maxMessageBytes;
     private final MergerPool mergers;
+    private final ExtractionMemory extractionMemory;
     private final BandwidthLimiter limiter;
 
     public RepairSource(
@@ -65,6 +67,8 @@ public final class RepairSource {
         this.epoch = context.clusterEpoch();
         this.maxMessageBytes = config.maxMessageBytes();
         this.mergers = mergers;
+        this.extractionMemory =
+                new ExtractionMemory(context.environment().memory().getPool(MemoryShare.COMPACTION));
         this.limiter = new BandwidthLimiter(scheduler, config.sendBytesPerSecond());
         context.rpc()
                 .registerReceiver(
@@ -82,7 +86,8 @@ public final class RepairSource {
                 .sorted(Comparator.comparingLong(rowset -> rowset.getVersions().getMinVersion()))
                 .limit(RowsetExporter.MAX_ROWSET_COUNT)
                 .toList();
-        var exporter = new RowsetExporter(replicas.getSchema(replica), versions, maxMessageBytes, mergers);
+        var exporter =
+                new RowsetExporter(replicas.getSchema(replica), versions, maxMessageBytes, mergers, extractionMemory);
         return segmentStore
                 .readEntries(
                         request.urgent() ? WorkClass.QUERY : WorkClass.COPY,

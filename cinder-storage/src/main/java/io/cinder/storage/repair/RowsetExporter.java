@@ -7,6 +7,7 @@ import io.cinder.protocol.replica.FetchVersions.RemoteSegment;
 import io.cinder.storage.compaction.MergerPool;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.segment.SegmentMerger;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.SegmentVersion;
 import io.cinder.storage.segment.VersionSet;
@@ -19,8 +20,8 @@ import java.util.List;
 
 /// Builds one response to [FetchVersions] within the message size. It blocks, and is used once.
 ///
-/// A rowset is sent unchanged, which costs no row work, unless the peer lacks only a small part of it. A large
-/// rowset is only located, not read.
+/// A rowset is sent unchanged, which costs no row work, unless the peer lacks only a small part of it and there
+/// is memory to extract that. A large rowset is only located, not read.
 final class RowsetExporter {
     /// Bounds the segments that one response adds to the peer's compaction debt.
     static final int MAX_ROWSET_COUNT = 48;
@@ -31,14 +32,21 @@ final class RowsetExporter {
     private final VersionSet requestedVersions;
 
     private final MergerPool mergers;
+    private final ExtractionMemory memory;
     private final List<RemoteRowset> exported = new ArrayList<>();
     private long remainingBytes;
 
-    RowsetExporter(TableSchema schema, VersionSet requestedVersions, int maxMessageBytes, MergerPool mergers) {
+    RowsetExporter(
+            TableSchema schema,
+            VersionSet requestedVersions,
+            int maxMessageBytes,
+            MergerPool mergers,
+            ExtractionMemory memory) {
         this.schema = schema;
         this.requestedVersions = requestedVersions;
 
         this.mergers = mergers;
+        this.memory = memory;
         this.remainingBytes = maxMessageBytes;
     }
 
@@ -81,6 +89,24 @@ final class RowsetExporter {
                 .filter(selection ->
                         !SegmentSelection.readVersions(List.of(selection)).isEmpty())
                 .toList();
+        // The output is copied once.
+        long memoryBytes = 2 * remainingBytes
+                + inputs.stream()
+                        .mapToLong(input -> SegmentMerger.estimateMemoryBytes(schema, input.segment()))
+                        .max()
+                        .orElse(0);
+        if (!memory.tryReserveBytes(memoryBytes)) {
+            return false;
+        }
+        try {
+            return mergeInputs(inputs, versions);
+        } finally {
+            memory.releaseBytes(memoryBytes);
+        }
+    }
+
+    /// Returns false if the output does not fit.
+    private boolean mergeInputs(List<SegmentSelection> inputs, VersionSet versions) throws IOException {
         ByteBuffer output = ByteBuffer.allocate((int) remainingBytes);
         List<RemoteSegment> segments = new ArrayList<>();
         try {

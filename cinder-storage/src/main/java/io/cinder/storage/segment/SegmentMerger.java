@@ -38,6 +38,9 @@ public final class SegmentMerger {
     /// The row groups that are encoded together may always hold this many bytes of strings.
     private static final long MIN_BATCH_STRING_BYTES = 6L * RowGroup.MAX_STRING_BYTES;
 
+    /// The arrays of sorting and encoding for each row of a round, with their spare room.
+    private static final int SCRATCH_BYTES_PER_ROW = 96;
+
     private final RowSorter sorter = new RowSorter();
     private ByteWriter encoded = new ByteWriter();
     private SegmentWriter writer = new SegmentWriter(encoded);
@@ -46,6 +49,23 @@ public final class SegmentMerger {
 
     /// @param lastKey a lower bound for the rows that `input` has not returned yet
     private record UnfinishedInput(MergeInput input, SortKey lastKey) {}
+
+    /// Returns about the most memory that a merge of only `input` holds, however few of its rows are selected.
+    public static long estimateMemoryBytes(TableSchema schema, Segment input) {
+        int stringColumnCount = (int) schema.columns().stream()
+                .filter(column -> column.type().getPhysicalType() == PhysicalType.STRING)
+                .count();
+        long rowCount = Math.min(
+                input.getRowCount(),
+                computeRoundRowCount(schema.columns().size(), stringColumnCount, /* rowGroupCount= */ 2));
+        // Only keys and strings have their own vectors, which grow by doubling.
+        int keyColumnCount =
+                schema.sortColumnIds().size() + schema.hashColumnIds().size();
+        long vectorBytesPerRow = 2L * (Long.BYTES * keyColumnCount + Integer.BYTES * stringColumnCount);
+        int rowGroupCopyCount =
+                MergePlanner.INPUT_COPY_COUNT + Math.min(input.getRowGroupCount(), MAX_ROW_GROUPS_PER_ROUND);
+        return rowCount * (SCRATCH_BYTES_PER_ROW + vectorBytesPerRow) + rowGroupCopyCount * input.getMaxRowGroupBytes();
+    }
 
     /// Writes the selected rows of `inputs` with their versions and the columns of `tableSchema`, and returns the
     /// versions.
@@ -266,15 +286,18 @@ public final class SegmentMerger {
         long stringColumnCount = rows.getVectors().stream()
                 .filter(StringVector.class::isInstance)
                 .count();
-        int addedRowCount = Math.min(
-                rowGroupCount * RowGroup.getMaxRowCount(1 + (int) stringColumnCount),
-                MAX_ROW_GROUPS_PER_ROUND
-                        * RowGroup.getMaxRowCount(rows.getVectors().size()));
+        int addedRowCount = computeRoundRowCount(rows.getVectors().size(), (int) stringColumnCount, rowGroupCount);
         int rowLimit = rows.getRowCount() + addedRowCount - addedRowCount / 8;
         long stringBytesLimit = buffer.getStringBytes() + RowGroup.MAX_STRING_BYTES;
         while (!unfinished.isEmpty() && rows.getRowCount() < rowLimit && buffer.getStringBytes() < stringBytesLimit) {
             bufferNextBlock(unfinished.remove().input(), buffer, unfinished);
         }
+    }
+
+    private static int computeRoundRowCount(int columnCount, int stringColumnCount, int rowGroupCount) {
+        return Math.min(
+                rowGroupCount * RowGroup.getMaxRowCount(1 + stringColumnCount),
+                MAX_ROW_GROUPS_PER_ROUND * RowGroup.getMaxRowCount(columnCount));
     }
 
     private void writeSelectedRows(TableSchema schema, MergeBuffer buffer, long maxStringBytes, SegmentOutput output)
