@@ -121,7 +121,7 @@ final class StorageMetrics {
                 disk.getFileTable().getLiveBytes(),
                 disk.getMonitor().getUsableBytes(),
                 disk.getMonitor().getCapacityBytes(),
-                disk.acceptsLoads());
+                disk.isSelectable());
     }
 
     private static long sumValues(List<StorageDisk> disks, ToLongFunction<StorageDisk> value) {

@@ -41,7 +41,7 @@ public record StorageStatistics(
             long capacityBytes,
             boolean acceptsLoads) {}
 
-    /// Returns whether every disk is full or offline.
+    /// Returns whether every disk is full, offline or unable to create files.
     public boolean refusesLoads() {
         return !disks.isEmpty() && disks.stream().noneMatch(DiskStatistics::acceptsLoads);
     }

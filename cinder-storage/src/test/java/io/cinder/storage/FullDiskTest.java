@@ -141,6 +141,19 @@ class FullDiskTest {
     }
 
     @Test
+    void reportsThatIdleNodeRefusesLoadsWhileItHasNoFreeInodes() {
+        disk.setHasFreeInodes(false);
+        simulation.runFor(Duration.ofSeconds(4));
+        assertThat(cluster.getStatistics(0).refusesLoads()).isTrue();
+        assertThat(cluster.getStatistics(1).refusesLoads()).isFalse();
+
+        disk.setHasFreeInodes(true);
+        simulation.runFor(Duration.ofSeconds(4));
+        assertThat(cluster.getStatistics(0).refusesLoads()).isFalse();
+        cluster.runLoads(20, 1000, 0);
+    }
+
+    @Test
     void keepsDiskOnlineThatHasNoSpaceForItsProbeFile() {
         var upgraded = new StorageCluster(38, StorageCluster.SMALL_CONFIG, 1, /* extraDiskCount= */ 1);
         upgraded.runLoads(1, 100, 0, 1, 2);

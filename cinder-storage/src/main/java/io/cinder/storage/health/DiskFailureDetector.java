@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class DiskFailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(DiskFailureDetector.class);
     private static final String PROBE_PATH = "probe";
+    private static final String CREATION_PROBE_PATH = "probe.tmp";
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(3);
 
     /// With less usable space, some file systems refuse even the smallest file.
@@ -109,25 +110,30 @@ public final class DiskFailureDetector {
             boolean isNeeded = hasSeveralDisks || hasGaps || probe.failedCount > 0;
             probe.succeeded = !isNeeded;
             probe.isLate = probe.running;
-            if (isNeeded && !probe.running) {
-                startProbe(probe);
+            if (!probe.running) {
+                startProbe(probe, isNeeded);
             }
         }
     }
 
-    private void startProbe(Probe probe) {
+    private void startProbe(Probe probe, boolean testsWrite) {
+        boolean isRecovered = probe.disk.getState() != StorageDisk.State.UNRECOVERED;
         probe.running = true;
         Environment environment = probe.disk.getEnvironment();
         Futures.addCallback(
                 environment.workers().submit(WorkClass.LOG_IO, () -> {
-                    writeProbeFile(environment.disk());
-                    retryFileCreation(probe.disk.getDirectory());
+                    if (testsWrite) {
+                        writeProbeFile(environment.disk());
+                    }
+                    if (isRecovered) {
+                        probeFileCreation(environment.disk(), probe.disk.getDirectory());
+                    }
                     return probe;
                 }),
                 scheduler,
                 _ -> {
                     probe.running = false;
-                    probe.succeeded = !probe.isLate;
+                    probe.succeeded |= !probe.isLate;
                 },
                 failure -> {
                     probe.running = false;
@@ -150,15 +156,26 @@ public final class DiskFailureDetector {
         }
     }
 
-    /// A disk that cannot create files gets no segments, so nothing else may try again. It stays online for reads.
-    private static void retryFileCreation(DataDirectory directory) {
-        if (directory.hasCreationFailed()) {
+    /// Updates [DataDirectory#hasCreationFailed], because a disk that is idle or gets no segments creates no files. It
+    /// stays online for reads.
+    private static void probeFileCreation(Disk disk, DataDirectory directory) {
+        if (directory.hasCreationFailed() || !canCreateFile(disk)) {
             // The next checkpoint deletes the file.
             try (var lease = new FileLease()) {
                 directory.createFile(FileKind.SEGMENTS, lease);
             } catch (IOException failure) {
                 LOG.debug("Cannot create a data file", failure);
             }
+        }
+    }
+
+    /// Leaves the directory of the data files unchanged, which [DeletedFileDetector] would otherwise list again.
+    private static boolean canCreateFile(Disk disk) {
+        try {
+            disk.createTemporaryFile(CREATION_PROBE_PATH).close();
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -106,7 +106,7 @@ public final class StorageDisk {
     }
 
     /// Returns false if new segments should go to another disk.
-    boolean isSelectable() {
+    public boolean isSelectable() {
         return acceptsLoads() && !directory.hasCreationFailed();
     }
 
