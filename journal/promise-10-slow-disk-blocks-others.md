@@ -16,3 +16,4 @@
   Test: `SeveralDisksTest.repairsOnOtherDisksWhileRepairsOfOneDiskHang`.
 - **Unchanged.** Parquet pushes wait for the disk of their spool files. The slots of backups are shared by all
   disks, and two slow disks can still take all merge slots.
+  Expected failure: `SeveralDisksTest.knownBugStopsMergesOfThirdDiskWhileMergesOfTwoDisksHang`.

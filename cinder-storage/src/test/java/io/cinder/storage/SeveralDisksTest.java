@@ -262,6 +262,30 @@ class SeveralDisksTest {
         cluster.assertReadsAreExact(0);
     }
 
+    /// An expected failure, for the open bug PROMISE-10. Once that is fixed, the third disk stays below 30 segments.
+    @Test
+    void knownBugStopsMergesOfThirdDiskWhileMergesOfTwoDisksHang() {
+        killPeers();
+        List<SimulatedDisk> slowDisks = node.getExtraDisks().subList(0, 2);
+        slowDisks.forEach(disk -> node.setDiskStalled(disk, true));
+        StorageCluster.Load probe = cluster.beginLoad(cluster.getTabletIds(), 1, 1);
+        List<TabletId> slowTabletIds = List.copyOf(
+                cluster.callNode(0, probe.createLastPrepare(probe.segments())).refusedTabletIds());
+        for (SimulatedDisk disk : slowDisks) {
+            node.setDiskStalled(disk, false);
+            node.stallDiskWorkers(disk, Set.of(WorkClass.BACKGROUND));
+        }
+        runLoadsOnFirstNode(slowTabletIds, 20);
+        List<TabletId> otherTabletIds = cluster.getTabletIds().stream()
+                .filter(id -> !slowTabletIds.contains(id))
+                .toList();
+
+        runLoadsOnFirstNode(otherTabletIds, 34);
+
+        assertThat(cluster.getStatistics(0).runningCompactionCount()).isEqualTo(4);
+        assertThat(cluster.getStatistics(0).maxSegmentCount()).isGreaterThanOrEqualTo(30);
+    }
+
     @Test
     void avoidsDiskWhileItHasNoFreeInodes() {
         killPeers();
