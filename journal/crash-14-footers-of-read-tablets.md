@@ -12,6 +12,12 @@ for each scan, and no pool was charged for them.
 
 **Test.** `ChunkCacheTest.scanReleasesSegmentsOfExhaustedTablet`.
 
-**Cost.** None.
+**Second fix.** One large tablet was enough: a footer takes 8 bytes per column and row group. With 1.1 million rows of 991 columns,
+48 concurrent queries ended a node of 128 MiB. A scan is now charged for each footer that it reads, until it has finished that
+tablet (the test above, and `FooterCacheTest.chargesFooterOnlyToTheSnapshotThatReadsIt`).
 
-**Remains.** The footers of the tablets that are being read are not charged. Compaction limits their number.
+**Rejected.** Charging cache hits too. Concurrent scans share those footers, and would be refused for memory that they do not use.
+So a footer is not charged while it outlives both its cache entry and the scan that read it.
+
+**Cost.** Concurrent scans of tablets whose footers exceed the cache can get `OVERLOADED`, and a scan whose footers exceed the memory
+of a query gets `LIMIT_EXCEEDED`.

@@ -13,6 +13,7 @@ import io.cinder.storage.file.LiveList;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.BatchEncoder;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.VersionSet;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,22 @@ class FooterCacheTest {
         SegmentFileWriter writer = directory.createWriter();
         for (int index = 0; index < 1_000; index++) {
             segments.add(writer.finishSegment(bytes.duplicate()));
+        }
+    }
+
+    @Test
+    void chargesFooterOnlyToTheSnapshotThatReadsIt() {
+        var loaded = new StorageCluster(41, StorageCluster.SMALL_CONFIG, 1);
+        loaded.runLoads(2, 100, StorageCluster.ALL_NODES);
+        var chargedBytes = new AtomicLong();
+
+        try (TabletSnapshot snapshot = loaded.simulation.await(loaded.openSnapshot(0, StorageCluster.TABLET, 2))) {
+            snapshot.openSegments(chargedBytes::addAndGet);
+            long footerBytes = snapshot.openSegments(chargedBytes::addAndGet).stream()
+                    .mapToLong(selection -> selection.segment().getFooterMemoryBytes())
+                    .sum();
+
+            assertThat(chargedBytes.get()).isPositive().isEqualTo(footerBytes);
         }
     }
 
@@ -75,6 +93,6 @@ class FooterCacheTest {
     }
 
     private Segment openSegment(int index) {
-        return segments.get(index).openCached(Segment::open);
+        return segments.get(index).openCached(Segment::open, _ -> {});
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Workers;
+import io.cinder.query.memory.MemoryAccount;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.SegmentSelection;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class RowGroupQueue {
     private final ChunkCache cache;
     private final RowGroupSelector selector;
+    private final MemoryAccount memory;
     /// The first has the node's workers, which are also those of its disk if it has only one.
     private final List<DiskQueue> disks;
     private final AtomicInteger nextDiskIndex = new AtomicInteger();
@@ -43,7 +45,13 @@ final class RowGroupQueue {
         }
     }
 
-    RowGroupQueue(List<OpenTablet> openTablets, Workers nodeWorkers, ChunkCache cache, RowGroupSelector selector) {
+    RowGroupQueue(
+            List<OpenTablet> openTablets,
+            Workers nodeWorkers,
+            ChunkCache cache,
+            RowGroupSelector selector,
+            MemoryAccount memory) {
+        this.memory = memory;
         this.selector = selector;
         this.cache = cache;
         Map<Workers, DiskQueue> disksByWorkers = new LinkedHashMap<>();
@@ -103,6 +111,10 @@ final class RowGroupQueue {
 
     private final class Tablet {
         private final OpenTablet source;
+
+        /// The footers that this scan has read. It keeps them reachable even after the cache has evicted them.
+        private final MemoryAccount footerMemory = memory.openChild();
+
         private @Nullable List<SegmentSelection> selections;
         private List<CachedSegment> segments = List.of();
         private int segmentIndex = -1;
@@ -118,12 +130,12 @@ final class RowGroupQueue {
                 return null;
             }
             if (selections == null) {
-                selections = source.snapshot().openSegments();
+                selections = source.snapshot().openSegments(footerMemory::addBytes);
                 segments = cache.openTablet(source.request().tabletId(), selections);
             }
             while (remainingRowGroups.isEmpty()) {
                 if (segmentIndex + 1 == selections.size()) {
-                    // No pool is charged for footers that only a scan keeps reachable.
+                    footerMemory.close();
                     selections = List.of();
                     segments = List.of();
                     isExhausted = true;

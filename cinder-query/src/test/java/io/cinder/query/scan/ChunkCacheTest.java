@@ -10,6 +10,8 @@ import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.runtime.Workers;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.query.memory.MemoryAccount;
+import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.statement.DdlParser;
 import io.cinder.sql.statement.DdlStatement;
@@ -32,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -73,6 +76,12 @@ class ChunkCacheTest {
             }
 
             @Override
+            public List<SegmentSelection> openSegments(LongConsumer addBytes) {
+                addBytes.accept(1000);
+                return openSegments();
+            }
+
+            @Override
             public Optional<Workers> findWorkers() {
                 return Optional.empty();
             }
@@ -83,14 +92,19 @@ class ChunkCacheTest {
             @Override
             public void close() {}
         };
+        MemoryAccount memory =
+                new QueryMemoryPool(MemoryPool.createRoot("queries", 100_000), 100_000).openAccount("a scan");
         var queue = new RowGroupQueue(
                 List.of(new OpenTablet(new ScanRequest.TabletVersion(new TabletId(1), 1, false), snapshot)),
                 new Simulation(1).addProcess("node").getEnvironment().workers(),
                 cache,
-                new RowGroupSelector(new PlanNode.TabletScan(SCHEMA.columns(), List.of(), List.of(), 1), 0));
+                new RowGroupSelector(new PlanNode.TabletScan(SCHEMA.columns(), List.of(), List.of(), 1), 0),
+                memory);
         RowGroupQueue.Cursor cursor = queue.openCursor();
         assertThat(cursor.takeRowGroup() != null).isTrue();
+        assertThat(memory.getUsedBytes()).isEqualTo(1000);
         assertThat(cursor.takeRowGroup()).isNull();
+        assertThat(memory.getUsedBytes()).isZero();
         cache.evictIdleTablets();
         cache.evictIdleTablets();
 

@@ -7,6 +7,7 @@ import io.cinder.storage.segment.SegmentFingerprint;
 import io.cinder.storage.segment.SegmentSource;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /// The range of a data file that holds one segment. Thread-safe.
@@ -109,10 +110,17 @@ public final class StoredSegment implements SegmentSource {
     }
 
     /// Returns the cached segment, or else caches the result of `open`, which may block.
-    public Segment openCached(Function<StoredSegment, Segment> open) {
+    ///
+    /// @param addBytes receives the memory of the footer, unless another caller has opened the returned instance
+    public Segment openCached(Function<StoredSegment, Segment> open, LongConsumer addBytes) {
         Segment cached = cachedSegment;
         if (cached == null) {
-            return file.getFooterCache().addSegment(this, open.apply(this));
+            Segment opened = open.apply(this);
+            Segment result = file.getFooterCache().addSegment(this, opened);
+            if (result.equals(opened)) {
+                addBytes.accept(opened.getFooterMemoryBytes());
+            }
+            return result;
         }
         if (!recentlyUsed) {
             recentlyUsed = true;

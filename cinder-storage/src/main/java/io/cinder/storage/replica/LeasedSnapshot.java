@@ -10,6 +10,7 @@ import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /// A snapshot that leases the files of its rowsets. It is created on the event loop; any thread may then use it.
 final class LeasedSnapshot implements TabletSnapshot {
@@ -34,10 +35,15 @@ final class LeasedSnapshot implements TabletSnapshot {
 
     @Override
     public List<SegmentSelection> openSegments() {
+        return openSegments(_ -> {});
+    }
+
+    @Override
+    public List<SegmentSelection> openSegments(LongConsumer addBytes) {
         List<SegmentSelection> opened = new ArrayList<>(rowsets.size());
         for (Rowset rowset : rowsets) {
             if (rowset.getVersions().getMinVersion() <= version) {
-                for (SegmentSelection selection : openRowset(rowset)) {
+                for (SegmentSelection selection : openRowset(rowset, addBytes)) {
                     opened.add(excludeLaterVersions(selection));
                 }
             }
@@ -68,9 +74,9 @@ final class LeasedSnapshot implements TabletSnapshot {
         lease.close();
     }
 
-    private List<SegmentSelection> openRowset(Rowset rowset) {
+    private List<SegmentSelection> openRowset(Rowset rowset, LongConsumer addBytes) {
         try {
-            return rowset.openSegments();
+            return rowset.openSegments(addBytes);
         } catch (CinderException failure) {
             if (TabletSnapshot.isDamage(failure)) {
                 verifier.reportSuspectRowset(replica, rowset);

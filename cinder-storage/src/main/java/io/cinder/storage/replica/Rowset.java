@@ -11,6 +11,7 @@ import io.cinder.storage.segment.SegmentVersion;
 import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /// Segments that together hold every row of some versions of one tablet. Immutable and thread-safe.
@@ -72,9 +73,14 @@ public final class Rowset implements SegmentHolder {
 
     /// Returns the visible rows of each segment. It blocks to read the footers that are not cached.
     public List<SegmentSelection> openSegments() {
+        return openSegments(_ -> {});
+    }
+
+    /// See [TabletSnapshot#openSegments(LongConsumer)].
+    List<SegmentSelection> openSegments(LongConsumer addBytes) {
         List<SegmentSelection> opened = new ArrayList<>(segments.size());
         for (StoredSegment segment : segments) {
-            opened.add(new SegmentSelection(segment.openCached(this::readFooter), versions));
+            opened.add(new SegmentSelection(segment.openCached(this::readFooter, addBytes), versions));
         }
         return opened;
     }

@@ -6,11 +6,17 @@ import io.cinder.core.runtime.Workers;
 import io.cinder.storage.segment.SegmentSelection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /// One replica at one version. Its segments stay readable until [#close]. Any thread may call it.
 public interface TabletSnapshot extends AutoCloseable {
     /// Returns exactly the rows of the snapshot's versions. It may block, so it belongs in a worker.
     List<SegmentSelection> openSegments();
+
+    /// Like [#openSegments()], and passes the memory of each footer that it adds to the heap to `addBytes`.
+    default List<SegmentSelection> openSegments(LongConsumer addBytes) {
+        return openSegments();
+    }
 
     /// Returns the workers of the disk with its oldest rowset. In these, a read that hangs delays no other disk.
     Optional<Workers> findWorkers();
