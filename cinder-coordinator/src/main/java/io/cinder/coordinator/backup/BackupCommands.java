@@ -31,6 +31,7 @@ import io.cinder.protocol.backup.Repository;
 import io.cinder.protocol.backup.SnapshotManifest;
 import io.cinder.protocol.backup.SubmitBackup;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Empty;
 import java.util.Collections;
 import java.util.HashMap;
@@ -145,7 +146,11 @@ public record BackupCommands(
                 table.copyPartitions().stream()
                         .map(BackupCommands::describePartition)
                         .toList(),
-                routineLoads.exportJobs(table.getId()));
+                routineLoads.exportJobs(table.getId()),
+                /* backupName= */ null,
+                store.getFeatureLevel() >= FeatureLevel.LEVEL_3
+                        ? labels.findFrozenTime(table).orElse(null)
+                        : null);
     }
 
     private static SnapshotManifest.Partition describePartition(PartitionState partition) {

@@ -188,7 +188,7 @@ public record RestoreCommands(
         for (int index = 0; index < manifest.tables().size(); index++) {
             TableState table = catalog.getTable(job.getDefinition().tableIds().get(index));
             catalog.activateStagedTable(table, databaseId);
-            labels.addTable(table, manifest);
+            labels.addTable(table, manifest, manifest.tables().get(index).frozenTime());
             routineLoads.restoreJobs(
                     table.getDescriptor(), manifest.tables().get(index).routineLoads(), spec.userName());
         }

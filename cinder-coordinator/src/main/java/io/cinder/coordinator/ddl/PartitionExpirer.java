@@ -7,7 +7,6 @@ import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.label.LabelBackups;
-import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.transaction.OpenTransactions;
 import io.cinder.coordinator.transaction.TwoPhaseConflicts;
@@ -116,13 +115,7 @@ public final class PartitionExpirer implements LeaderTask {
 
     /// A restored table keeps the age of its snapshot, and so all its rows, until its first load.
     private Instant getTableTime(TableState table, Instant time) {
-        long restoreIndex = table.findCreation().map(EntryStamp::logIndex).orElse(0L);
-        return restoredTables
-                .findSnapshotTime(table.getId())
-                .filter(snapshotTime -> snapshotTime.isBefore(time)
-                        && table.copyPartitions().stream()
-                                .allMatch(partition -> partition.getLastCommitIndex() <= restoreIndex))
-                .orElse(time);
+        return restoredTables.findFrozenTime(table).filter(time::isAfter).orElse(time);
     }
 
     /// Returns a test for the partitions that are older than the table's TTL at `time`.

@@ -5,6 +5,7 @@ import io.cinder.coordinator.catalog.DeletedLoads;
 import io.cinder.coordinator.catalog.RemovalStatus;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.label.LabelTable.CompactRecord;
+import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredMap;
@@ -24,10 +25,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Copies labels to and from backups. Confined to the event loop.
 ///
@@ -37,8 +40,13 @@ public final class LabelBackups {
     /// Keeps a read within a few milliseconds.
     private static final int PAGE_KEY_COUNT = 2_000;
 
+    /// @param frozenTime null if it is `snapshotTime`
     private record RestoredTable(
-            TableId id, DatabaseId databaseId, List<DatabaseId> keyDatabaseIds, Instant snapshotTime) {}
+            TableId id,
+            DatabaseId databaseId,
+            List<DatabaseId> keyDatabaseIds,
+            Instant snapshotTime,
+            @Nullable Instant frozenTime) {}
 
     /// A table of a backup.
     ///
@@ -84,12 +92,13 @@ public final class LabelBackups {
     }
 
     /// Lets lookups find the labels of a table that has just left staging.
-    public void addTable(TableState table, SnapshotManifest source) {
+    public void addTable(TableState table, SnapshotManifest source, @Nullable Instant frozenTime) {
         var restored = new RestoredTable(
                 table.getId(),
                 table.getDescriptor().databaseId(),
                 source.labelDatabaseIds(),
-                Instant.ofEpochMilli(source.epochMillis()));
+                Instant.ofEpochMilli(source.epochMillis()),
+                store.getFeatureLevel() >= FeatureLevel.LEVEL_3 ? frozenTime : null);
         removeDeletedTables();
         storedTables.putValue(table.getId().value(), restored);
         indexTable(restored);
@@ -197,9 +206,14 @@ public final class LabelBackups {
                 .map(RestoredTable::snapshotTime);
     }
 
-    /// Returns the time of the snapshot from which a table was restored.
-    public Optional<Instant> findSnapshotTime(TableId tableId) {
-        return storedTables.findValue(tableId.value()).map(RestoredTable::snapshotTime);
+    /// Returns the time at which a restored table stopped aging, unless it has had a load since its restore.
+    public Optional<Instant> findFrozenTime(TableState table) {
+        long restoreIndex = table.findCreation().map(EntryStamp::logIndex).orElse(0L);
+        return storedTables
+                .findValue(table.getId().value())
+                .filter(_ -> table.copyPartitions().stream()
+                        .allMatch(partition -> partition.getLastCommitIndex() <= restoreIndex))
+                .map(restored -> Objects.requireNonNullElse(restored.frozenTime(), restored.snapshotTime()));
     }
 
     private void removeDeletedTables() {

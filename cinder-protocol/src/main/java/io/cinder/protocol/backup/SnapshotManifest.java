@@ -7,6 +7,7 @@ import io.cinder.protocol.coordinator.CommittedPosition;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.routine.RoutineLoadBackup;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -25,15 +26,17 @@ public record SnapshotManifest(
         List<DatabaseId> labelDatabaseIds,
         List<String> labelPaths) {
     /// @param backupName the table's name in the backup, in a restore from feature level 3; otherwise null
+    /// @param frozenTime the time at which a restored table without loads stopped aging, from feature level 3
     public record Table(
             TableId id,
             TableDefinition definition,
             List<Partition> partitions,
             RoutineLoadBackup routineLoads,
-            @Nullable String backupName) {
+            @Nullable String backupName,
+            @Nullable Instant frozenTime) {
         public Table(
                 TableId id, TableDefinition definition, List<Partition> partitions, RoutineLoadBackup routineLoads) {
-            this(id, definition, partitions, routineLoads, null);
+            this(id, definition, partitions, routineLoads, null, null);
         }
 
         public Table withDefinition(String name, int replicaCount, int featureLevel) {
@@ -45,7 +48,8 @@ public record SnapshotManifest(
                     new TableDefinition(name, definition.schema(), replicaCount, properties),
                     partitions,
                     routineLoads,
-                    featureLevel >= FeatureLevel.LEVEL_3 ? definition.name() : null);
+                    featureLevel >= FeatureLevel.LEVEL_3 ? definition.name() : null,
+                    frozenTime);
         }
 
         private Table mapTablets(UnaryOperator<Tablet> mapper) {
@@ -56,7 +60,7 @@ public record SnapshotManifest(
                             partition.tablets().stream().map(mapper).toList(),
                             partition.bucketCount()))
                     .toList();
-            return new Table(id, definition, mapped, routineLoads, backupName);
+            return new Table(id, definition, mapped, routineLoads, backupName, frozenTime);
         }
     }
 

@@ -38,8 +38,8 @@ import java.util.Map;
 /// - File loads: `SourceFile.maxChangeTimeNanos`, and fingerprint version 2 with `SubmitFileLoad.version1Fingerprint`.
 /// - Revocations: they cancel backups, restores, and file loads that lose their `FileLoadSpec.sourceScope`.
 /// - Labels: `inputBytes`.
-/// - Restores: `BackupLabel.kind`, `backupName` of restored tables, the log indexes of former table names, and
-///   `TABLE_COPY` and `RESTORED_COMMIT_KIND` records.
+/// - Restores: `BackupLabel.kind`, `backupName` and `frozenTime` of tables, the log indexes of former table names,
+///   and `TABLE_COPY` and `RESTORED_COMMIT_KIND` records.
 /// - Unused partitions: `CreatePartitions.dropsIfUnused`, `lastClaimantId` of partitions, and `DropUnusedPartitions`.
 /// - The load history: `EraseLoadErrors`.
 /// - The audit log: `BeginAudit.node`.
