@@ -24,7 +24,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -150,11 +149,7 @@ public final class DistributedScan {
                 .toList();
         unreadTabletCount = tablets.size();
         // Only the tablets of nodes that are not ready move. They come last, to see the other nodes' load.
-        sendAttempts(
-                tablets.stream()
-                        .sorted(Comparator.comparing(tablet -> router.getReadiness(tablet.getPreferredNodeId())))
-                        .toList(),
-                "first");
+        sendAttempts(ScanTablet.sortByReadiness(tablets, router::getReadiness), "first");
         tablets.stream()
                 .filter(tablet -> failure == null && !tablet.hasAttemptOn(tablet.getPreferredNodeId()))
                 .collect(Collectors.groupingBy(ScanTablet::getPreferredNodeId, TreeMap::new, Collectors.toList()))

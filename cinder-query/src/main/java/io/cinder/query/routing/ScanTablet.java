@@ -1,7 +1,10 @@
 package io.cinder.query.routing;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.cinder.core.id.NodeId;
 import io.cinder.query.scan.ScanRequest;
@@ -9,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -26,6 +30,15 @@ final class ScanTablet {
     ScanTablet(ScanTarget target, NodeId preferredNodeId) {
         this.target = target;
         this.preferredNodeId = preferredNodeId;
+    }
+
+    /// Reads the readiness of each preferred node once, because it can change during the sort.
+    static List<ScanTablet> sortByReadiness(List<ScanTablet> tablets, Function<NodeId, Readiness> getReadiness) {
+        Map<NodeId, Readiness> readinessByNode =
+                Maps.toMap(Lists.transform(tablets, ScanTablet::getPreferredNodeId), getReadiness::apply);
+        return tablets.stream()
+                .sorted(Comparator.comparing(tablet -> requireNonNull(readinessByNode.get(tablet.preferredNodeId))))
+                .toList();
     }
 
     NodeId getPreferredNodeId() {
