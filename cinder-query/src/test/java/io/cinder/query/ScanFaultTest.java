@@ -140,8 +140,8 @@ class ScanFaultTest {
             result.readBatch();
             assertThat(cluster.sumGauges("cinder_query_memory_bytes")).isPositive();
         }
-        cluster.simulation.runFor(Duration.ofSeconds(1));
         assertThat(cluster.tables.getOpenSnapshotCount()).isZero();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
         assertThat(cluster.sumGauges("cinder_query_memory_bytes")).isZero();
     }
 
