@@ -51,6 +51,10 @@ public final class LoadMemory {
         return new Account(pool.openReservation(owner), onEvicted);
     }
 
+    public long getPoolLimitBytes() {
+        return pool.getLimitBytes();
+    }
+
     /// Returns whether loads must pass on their segments instead of collecting them.
     public boolean isExhausted() {
         return usedBytes >= maxBytes;
@@ -89,9 +93,8 @@ public final class LoadMemory {
             return heldBytes < maxBytes - maxBytes / 4 - usedBytes;
         }
 
-        /// Returns what the pool would have left if this load were alone.
-        public long getMaxFreeBytes() {
-            return pool.getLimitBytes() - heldBytes;
+        public long getStateBytes() {
+            return stateBytes;
         }
 
         /// Charges read-ahead, unless the load has used its share.

@@ -362,19 +362,29 @@ public final class LoadPipeline {
     }
 
     private void consumeResults() {
-        try {
-            while (!tasks.isEmpty() && tasks.element().result().isDone()) {
-                consumeResult(tasks.remove());
+        while (!tasks.isEmpty() && tasks.element().result().isDone()) {
+            Task task = tasks.remove();
+            try {
+                consumeResult(task);
+            } catch (CinderException | CompletionException failure) {
+                CinderException error = CinderException.from(failure);
+                cancel(
+                        error instanceof OutputMemory.RefusalException refusal
+                                ? refusal.applyLimit(computeMaxOutputBytes(task))
+                                : error);
+                break;
             }
-        } catch (CinderException | CompletionException failure) {
-            CinderException error = CinderException.from(failure);
-            long workspaceBytes = (long) TaskQueue.WORKSPACE_CHUNK_COUNT * chunkBytes;
-            cancel(
-                    error instanceof OutputMemory.RefusalException refusal
-                            ? refusal.applyLimit(account.getMaxFreeBytes() - workspaceBytes)
-                            : error);
         }
         advance();
+    }
+
+    /// Returns what an idle node has for the segments of `task`. Read-ahead, buffered segments and the stream state
+    /// after the task has released the reader depend on timing, so they do not count.
+    private long computeMaxOutputBytes(Task task) {
+        return context.memory().getPoolLimitBytes()
+                - (long) TaskQueue.WORKSPACE_CHUNK_COUNT * chunkBytes
+                - task.input().reservedBytes()
+                - (task.index() == readChunkCount ? account.getStateBytes() : 0);
     }
 
     private void consumeResult(Task task) {

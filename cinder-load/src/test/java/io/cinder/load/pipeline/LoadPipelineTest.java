@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.memory.MemoryBudget;
+import io.cinder.core.memory.MemoryPolicy;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.memory.MemoryShare;
@@ -31,13 +33,17 @@ import io.cinder.testkit.Simulation;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -426,6 +432,49 @@ class LoadPipelineTest {
             return loads.stream().allMatch(load -> load.result.isDone());
         });
         return usedBytes.getMax();
+    }
+
+    @Test
+    void refusesPermanentlyOnlyWhatFailsWithoutReadAhead() {
+        Environment simulated = process.getEnvironment();
+        pipelines = createFactory(
+                new Environment(
+                        simulated.scheduler(),
+                        simulated.workers(),
+                        simulated.disk(),
+                        simulated.wallClock(),
+                        simulated.random(),
+                        new MemoryBudget(new MemoryPolicy(64 << 20))),
+                CHUNK_BYTES,
+                Long.MAX_VALUE);
+        Set<List<String>> outcomes = new HashSet<>();
+        for (int length = 100_000; length < 1_000_000; length += 20_000) {
+            String longRows = IntStream.range(0, 8)
+                    .mapToObj(("%d," + length + "\n")::formatted)
+                    .collect(Collectors.joining());
+            outcomes.add(List.of(loadPaddedRows(longRows, 100), loadPaddedRows(longRows, 2_000)));
+        }
+
+        assertThat(outcomes)
+                .contains(List.of("OK", "OK"), List.of("LIMIT_EXCEEDED", "LIMIT_EXCEEDED"))
+                .doesNotContain(List.of("OK", "LIMIT_EXCEEDED"));
+    }
+
+    /// Appends rows of 1 KB, which the pipeline reads ahead before its first task. Returns the error code, or `OK`.
+    private String loadPaddedRows(String firstRows, int appendedRowCount) {
+        process.stallWorkers(EnumSet.allOf(WorkClass.class));
+        var load = new Load(
+                (firstRows + ("9," + "0".repeat(1_000) + "1\n").repeat(appendedRowCount))
+                        .getBytes(StandardCharsets.UTF_8),
+                Map.of("columns", "id, size, day = DATE '2027-01-08', note = lpad(id, CAST(size AS INT), 'x')"),
+                0);
+        simulation.runFor(Duration.ofSeconds(1));
+        process.resumeWorkers();
+        simulation.runUntil(load.result::isDone);
+        simulation.runFor(Duration.ofSeconds(1));
+        return load.result.isCompletedExceptionally()
+                ? load.awaitFailure().getCode().name()
+                : "OK";
     }
 
     private PipelineFactory createFactory(int chunkBytes, long maxInputBytes) {
