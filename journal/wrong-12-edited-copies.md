@@ -46,15 +46,25 @@ a copied row and a new equal row are the same input. With 8 samples, a contiguou
 sum; sampling single records instead would refuse unrelated files that share some rows. Parquet is hashed only as a whole, because the command does not decode it.
 Files of earlier releases get the new labels only when a rerun skips them.
 
-**Given up: commands on different machines.** A prototype made each file claim its runs before it pushed its rows: it committed a
+**Commands on different machines.** A prototype made each file claim its runs before it pushed its rows: it committed a
 label for each run, with the hash of its path as the payload, so that another file got `LABEL_CONFLICT`. That refused the concurrent
 copy. But a claim outlives a load that fails: after a file was rejected for an invalid row, its corrected copy at another path was
 refused too, although the table was empty. A command could release its claims after an error, but not after it is killed. Nor can
-another command take a claim over, because its owner may only be slow, and nothing would stop its commit. A fix is possible, with a
-commit that checks and writes several labels at once. That is a new replicated command, which was not built.
+another command take a claim over, because its owner may only be slow, and nothing would stop its commit. From feature level 3, the
+rows' commit [checks and writes their markers](wrong-49-interrupted-load-without-markers.md), which refuses the second of two files with
+a common marker. It misses a concurrent copy that only looks up its original's markers, such as a long extension of a file of few rows.
+Before level 3, the case is given up.
 
-**Open: a rename before level 3.** The labels of 0.2.0 hash a name that nothing recorded, and the coordinator keeps only hashes of labels.
-Two designs were rejected without an attempt. Searching for the file's fingerprint reads every label of the cluster for each new file. Finding the label's
-text by size in the load history also scans for each file, and works only until that history expires.
+**Given up: a rename before level 3.** All four labels of 0.2.0 hash the table's name. Its catalog keeps only the log index of a rename,
+its load history reports the current name, and the label table keeps only hashes. So no label of the earlier name can be derived.
+
+A prototype, run on a cluster upgraded from 0.2.0, avoided the name: it listed the table's `file:rows-` labels in the load history, and
+pushed the file under each, so that the node compared fingerprints. It recognized the unchanged file. But a copy with one appended row
+got the same `LABEL_CONFLICT` as an unrelated file, and the history expires after 7 days. It also reads the cluster's whole history, and
+uploads a file once for each candidate. It was not adopted.
+
+This is no proof for an unchanged file: its fingerprint stays in the label table, so a scan of all labels for each new file, or an index
+by fingerprint, could find it. Neither was built. Refusing every file for a renamed table would fail ordinary use.
+
 Renaming the table to its earlier name and back after finalizing records that name, and the file is then skipped.
-`known_load_command.py` shows this case, and that of commands on different machines.
+`known_load_command.py` shows this case, and that of commands on different machines before level 3.

@@ -12,6 +12,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
+import io.cinder.load.push.PushOptions;
 import io.cinder.protocol.membership.FeatureLevel;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -24,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 /// 1. Its source label, without rows. It distinguishes a rerun from a copy at another path.
 /// 2. The label of its longest prefix, with the rows. A copy or an extension of the file has that prefix too.
 /// 3. Its *markers*, without rows: the labels of its path, its last lines and its runs. They reveal later edits.
+///    From feature level 3, they commit atomically with step 2, which fails if another file has taken one.
 ///
 /// Labels hash the table's name but stay with the table, so they are looked up under its former names too. At feature
 /// level 1, the rows take the label of release 0.1.0, which a rerun after a rollback uses, and the prefix is a marker.
@@ -89,7 +92,8 @@ final class FilePusher {
         return result.get();
     }
 
-    /// Returns empty, and has no effect, if the name passes to another table during the lookups.
+    /// Returns empty, and loads no rows, if the lookups are outdated: the name has passed to another table during them,
+    /// or another command has committed a marker since.
     private Optional<PushResult> pushToCurrentTable(Path path, Map<String, String> options, LineHasher.Hashes hashes)
             throws IOException {
         TableLabels names = readLabels(List.of());
@@ -161,8 +165,26 @@ final class FilePusher {
                     commitMarker(tableId, current.sourceLabel());
                 }
             }
-            PushResult result = client.pushBatch(
-                    new Push(database, table, rowsLabel, hashes.content().createBody(), addTableId(options, tableId)));
+            markers.removeAll(committed);
+            List<String> atomicMarkers =
+                    isEmpty || names.featureLevel() < FeatureLevel.LEVEL_3 ? List.of() : List.copyOf(markers);
+            Map<String, String> headers = addTableId(options, tableId);
+            if (!atomicMarkers.isEmpty()) {
+                headers.put(PushOptions.MARKERS_HEADER, String.join(",", atomicMarkers));
+            }
+            PushResult result;
+            try {
+                result = client.pushBatch(
+                        new Push(database, table, rowsLabel, hashes.content().createBody(), headers));
+            } catch (ClientException failure) {
+                if (isLabelConflict(failure)
+                        && !findCommittedLabels(tableId, atomicMarkers).isEmpty()) {
+                    return Optional.empty();
+                }
+                throw failure;
+            }
+            // A duplicate commits no markers, nor does a node that has not yet learned of feature level 3.
+            committed.addAll(findCommittedLabels(tableId, atomicMarkers));
             current.prefixLabels().forEach(label -> pushedPrefixLabels.add(new TableLabel(tableId, label)));
             if (result.loadedRowCount() == hashes.runs().recordCount()) {
                 pushedLastRecords.add(lastRecord);
@@ -226,6 +248,26 @@ final class FilePusher {
         return new CinderException(ErrorCode.LABEL_CONFLICT, reason + "; " + LoadCommand.CONFLICT_ADVICE);
     }
 
+    private static boolean isLabelConflict(ClientException failure) {
+        return failure.getCode().equals(ErrorCode.LABEL_CONFLICT.name());
+    }
+
+    /// Returns none of `labels` if the table with `tableId` has lost its name.
+    private Set<String> findCommittedLabels(@Nullable Long tableId, List<String> labels) {
+        if (labels.isEmpty()) {
+            return Set.of();
+        }
+        try {
+            TableLabels found = readLabels(labels);
+            return Objects.equals(tableId, found.tableId()) ? found.committedLabels() : Set.of();
+        } catch (ClientException failure) {
+            if (!failure.getCode().equals(ErrorCode.TABLE_NOT_FOUND.name())) {
+                throw failure;
+            }
+            return Set.of();
+        }
+    }
+
     private TableLabels readLabels(List<String> labels) {
         try {
             return client.readTableLabels(database, table, labels);
@@ -266,7 +308,7 @@ final class FilePusher {
         try {
             client.pushBatch(Push.ofText(database, table, label, "").withOptions(addTableId(Map.of(), tableId)));
         } catch (ClientException failure) {
-            if (!failure.getCode().equals(ErrorCode.LABEL_CONFLICT.name())) {
+            if (!isLabelConflict(failure)) {
                 throw failure;
             }
         }

@@ -14,6 +14,8 @@ import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CommittedLoad;
+import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.protocol.transaction.Markers;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.transaction.TransactionRecord;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /// The commit check, on which exactly-once loading rests. Confined to the event loop.
 ///
@@ -81,11 +84,24 @@ public final class TransactionCommitter {
             abortLoser(transaction, winner.get().transactionId());
             return new CommitTransaction.LabelCommitted(winner.get());
         }
+        for (Label marker : listMarkers(commit)) {
+            Optional<CommittedLoad> load = findCommittedLoad(commit, marker);
+            if (load.isPresent()) {
+                transactions.abortTransaction(
+                        transaction,
+                        "A similar file was committed by transactionId="
+                                + load.get().transactionId());
+                return new CommitTransaction.LabelCommitted(load.get());
+            }
+            Optional<String> reservation = transactions.findLabelReservation(transaction.databaseId(), marker);
+            if (reservation.isPresent()) {
+                return refuseCommit(transaction, reservation.get());
+            }
+        }
         for (CommitCondition condition : conditions) {
             Optional<String> violation = condition.findViolation(transaction, commit);
             if (violation.isPresent()) {
-                transactions.abortTransaction(transaction, violation.get());
-                return new CommitTransaction.Aborted(violation.get());
+                return refuseCommit(transaction, violation.get());
             }
         }
         if (!quorumCheck.hasQuorum(commit)) {
@@ -104,6 +120,15 @@ public final class TransactionCommitter {
         if (label != null) {
             labels.addLoad(table, label, commit);
         }
+        for (Label marker : listMarkers(commit)) {
+            labels.addLabel(
+                    table,
+                    marker,
+                    transaction.id(),
+                    Objects.requireNonNull(commit.markers()).fingerprint(),
+                    LoadCounters.ZERO,
+                    List.of());
+        }
         long removalCount = table.getRemovalCount();
         transactions.closeTransaction(
                 transaction,
@@ -118,6 +143,20 @@ public final class TransactionCommitter {
         transactions
                 .copyAttempts(transaction.databaseId(), label)
                 .forEach(loser -> abortLoser(loser, transaction.id()));
+    }
+
+    private List<Label> listMarkers(CommitTransaction commit) {
+        Markers markers = commit.markers();
+        return markers == null || store.getFeatureLevel() < FeatureLevel.LEVEL_3
+                ? List.of()
+                : markers.labels().stream()
+                        .filter(marker -> !marker.equals(commit.label()))
+                        .toList();
+    }
+
+    private CommitTransaction.Response refuseCommit(OpenTransaction transaction, String reason) {
+        transactions.abortTransaction(transaction, reason);
+        return new CommitTransaction.Aborted(reason);
     }
 
     private void abortLoser(OpenTransaction loser, TransactionId winnerId) {
@@ -147,7 +186,10 @@ public final class TransactionCommitter {
     }
 
     private Optional<CommittedLoad> findCommittedLoad(CommitTransaction commit) {
-        Label label = commit.label();
+        return findCommittedLoad(commit, commit.label());
+    }
+
+    private Optional<CommittedLoad> findCommittedLoad(CommitTransaction commit, @Nullable Label label) {
         return label == null
                 ? Optional.empty()
                 : catalog.findTable(commit.tableId()).flatMap(table -> labels.findLoad(table, label));

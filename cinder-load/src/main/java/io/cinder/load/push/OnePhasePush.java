@@ -7,6 +7,8 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Fingerprint;
 import io.cinder.core.runtime.Futures;
+import io.cinder.format.InputDialect;
+import io.cinder.format.InputOptions;
 import io.cinder.load.Loader;
 import io.cinder.load.pipeline.FingerprintHasher;
 import io.cinder.load.pipeline.InputQueue;
@@ -18,9 +20,11 @@ import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.BeginTransaction.Attempt;
 import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.transaction.Markers;
 import io.cinder.protocol.transaction.Overwrite;
 import io.cinder.storage.segment.EncodedSegment;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -145,6 +149,11 @@ final class OnePhasePush extends Push {
     private void commitTransaction(LoadTransaction transaction, Fingerprint fingerprint) {
         cancelTimeout();
         boolean hasLevel3 = loader.node().metadata().getCachedCatalog().featureLevel() >= FeatureLevel.LEVEL_3;
+        if (hasLevel3 && !request.options().markerLabels().isEmpty()) {
+            var emptyPayload = new FingerprintHasher(
+                    InputOptions.parse(Map.of(), InputDialect.NATIVE).getCanonicalForm());
+            transaction.setMarkers(new Markers(request.options().markerLabels(), emptyPayload.getFingerprint()));
+        }
         Futures.addCallback(
                 transaction.commit(hasLevel3 ? addOperation(fingerprint) : fingerprint, getCounters()),
                 scheduler,

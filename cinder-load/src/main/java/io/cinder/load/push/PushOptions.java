@@ -1,7 +1,9 @@
 package io.cinder.load.push;
 
+import com.google.common.base.Splitter;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.Label;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
 import io.cinder.format.OptionReader;
@@ -18,12 +20,18 @@ import org.jspecify.annotations.Nullable;
 /// @param maxFilterRatio the fraction of rows that may be invalid
 /// @param preparedTimeout how long a two-phase push waits for its commit
 /// @param sequenceNumber the index of this load within its two-phase transaction, if the client states it
+/// @param markerLabels see [io.cinder.protocol.transaction.Markers]; only a one-phase push commits them
 public record PushOptions(
         InputOptions input,
         Duration timeout,
         double maxFilterRatio,
         Duration preparedTimeout,
-        @Nullable Integer sequenceNumber) {
+        @Nullable Integer sequenceNumber,
+        List<Label> markerLabels) {
+    public static final String MARKERS_HEADER = "cinder-markers";
+
+    private static final int MAX_MARKER_COUNT = 32;
+
     /// The default of Stream Load.
     private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
 
@@ -68,7 +76,7 @@ public record PushOptions(
             "transmission_compression_type");
 
     public PushOptions(InputOptions input, Duration timeout, double maxFilterRatio) {
-        this(input, timeout, maxFilterRatio, DEFAULT_PREPARED_TIMEOUT, null);
+        this(input, timeout, maxFilterRatio, DEFAULT_PREPARED_TIMEOUT, null, List.of());
     }
 
     /// @param headers by lower-case name; names that are not options are ignored
@@ -84,7 +92,21 @@ public record PushOptions(
                 readPreparedTimeout(reader),
                 reader.findInteger(0, Integer.MAX_VALUE, "sequence_number")
                         .map(Math::toIntExact)
-                        .orElse(null));
+                        .orElse(null),
+                parseMarkerLabels(headers.getOrDefault(MARKERS_HEADER, "")));
+    }
+
+    private static List<Label> parseMarkerLabels(String text) {
+        List<Label> labels = Splitter.on(',')
+                .omitEmptyStrings()
+                .splitToStream(text)
+                .map(Label::new)
+                .distinct()
+                .toList();
+        OptionReader.checkOption(
+                labels.size() <= MAX_MARKER_COUNT && labels.stream().allMatch(Label::isDerived),
+                MARKERS_HEADER + " must list at most " + MAX_MARKER_COUNT + " labels that `cinder load` derives");
+        return labels;
     }
 
     public static void checkSupported(Map<String, String> headers) {

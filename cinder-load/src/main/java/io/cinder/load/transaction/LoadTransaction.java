@@ -14,6 +14,7 @@ import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CommitTransaction.Acknowledgement;
 import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.protocol.transaction.Markers;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.storage.segment.EncodedSegment;
 import java.time.Duration;
@@ -44,6 +45,7 @@ public final class LoadTransaction {
     private long writtenBytes;
     private @Nullable List<Acknowledgement> acknowledgements;
     private @Nullable CinderException abortCause;
+    private @Nullable Markers markers;
 
     /// @param deferredBegin null if the begin is already in the log
     LoadTransaction(
@@ -83,6 +85,11 @@ public final class LoadTransaction {
         return CompletableFuture.allOf(earlierWrites, router.createPartitions(lastSegments))
                 .thenCompose(_ -> runRound(lastSegments, /* confirmsParts= */ true))
                 .thenAccept(result -> acknowledgements = result);
+    }
+
+    /// Requires feature level 3.
+    public void setMarkers(Markers newMarkers) {
+        markers = newMarkers;
     }
 
     /// Fails with `TRANSACTION_ABORTED` if the transaction did not commit, and otherwise with `OUTCOME_UNKNOWN`.
@@ -145,7 +152,8 @@ public final class LoadTransaction {
                 fingerprint,
                 counters,
                 router.getManifests(),
-                getAcknowledgements());
+                getAcknowledgements(),
+                markers);
     }
 
     private CompletableFuture<List<Acknowledgement>> runRound(List<EncodedSegment> segments, boolean confirmsParts) {

@@ -23,11 +23,32 @@ public record CommitTransaction(
         Fingerprint fingerprint,
         LoadCounters counters,
         List<TabletManifest> tablets,
-        List<Acknowledgement> acknowledgements)
+        List<Acknowledgement> acknowledgements,
+        @Nullable Markers markers)
         implements Command<CommitTransaction.Response> {
+    public CommitTransaction(
+            TransactionId transactionId,
+            TableId tableId,
+            @Nullable Label label,
+            int schemaVersion,
+            Fingerprint fingerprint,
+            LoadCounters counters,
+            List<TabletManifest> tablets,
+            List<Acknowledgement> acknowledgements) {
+        this(transactionId, tableId, label, schemaVersion, fingerprint, counters, tablets, acknowledgements, null);
+    }
+
     public CommitTransaction withAcknowledgements(List<Acknowledgement> newAcknowledgements) {
         return new CommitTransaction(
-                transactionId, tableId, label, schemaVersion, fingerprint, counters, tablets, newAcknowledgements);
+                transactionId,
+                tableId,
+                label,
+                schemaVersion,
+                fingerprint,
+                counters,
+                tablets,
+                newAcknowledgements,
+                markers);
     }
 
     /// See [TabletManifest#restoredVersion].
@@ -36,7 +57,15 @@ public record CommitTransaction(
                 .map(part -> new TabletManifest(part.tabletId(), part.segmentCount(), part.rowCount(), version))
                 .toList();
         return new CommitTransaction(
-                transactionId, tableId, label, schemaVersion, fingerprint, counters, restored, acknowledgements);
+                transactionId,
+                tableId,
+                label,
+                schemaVersion,
+                fingerprint,
+                counters,
+                restored,
+                acknowledgements,
+                markers);
     }
 
     /// @param tabletIndexes the elements of `tablets` that `node` holds whole and fsynced
@@ -48,7 +77,7 @@ public record CommitTransaction(
     @TypeId(1)
     public record Committed(long commitIndex) implements Response {}
 
-    /// Another attempt committed the label, and this one is closed.
+    /// Another attempt committed the label or a marker, and this one is closed.
     @TypeId(2)
     public record LabelCommitted(CommittedLoad load) implements Response {}
 

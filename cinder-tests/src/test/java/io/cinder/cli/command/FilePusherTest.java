@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.cinder.client.CinderClient;
 import io.cinder.client.ClientConfig;
+import io.cinder.client.ClientException;
 import io.cinder.client.Push;
 import io.cinder.client.PushResult;
 import io.cinder.tests.harness.CommandOutput;
@@ -30,6 +31,9 @@ import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +46,7 @@ class FilePusherTest {
 
     private final TestCluster cluster;
     private final String database;
+    private boolean allowsReplacedFiles;
 
     @TempDir
     Path directory;
@@ -123,6 +128,92 @@ class FilePusherTest {
 
         assertThatThrownBy(() -> pusher.pushWithDerivedLabels(path, Map.of()))
                 .hasMessageContaining("rows of a loaded file");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"items.csv", "copy.csv"})
+    void refusesEditOfFileWhoseCommandEndedAfterTheCommitOfItsRows(String fileName) throws IOException {
+        pushUntilResponse("rows-");
+
+        assertThatThrownBy(() -> pushFile(cluster.getClient(), "items", fileName, ROWS.replace("1,a", "1,x")))
+                .hasMessageContaining("rows of a loaded file");
+        assertThatThrownBy(() -> pushFile(cluster.getClient(), "items", "items.csv", "7,x\n8,y\n"))
+                .hasMessageContaining("Other content was loaded from this path");
+        assertThat(pushFile(cluster.getClient(), "items", "items.csv", ROWS).duplicate())
+                .isTrue();
+        assertThat(countRows("items")).isEqualTo("4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"items.csv", "copy.csv"})
+    void loadsEditOfFileWhoseRowsDidNotCommit(String fileName) throws IOException {
+        pushUntilResponse("source-");
+        assertThatThrownBy(() -> pushFile(cluster.getClient(), "items", "items.csv", ROWS.replace("1,a", "x,a")))
+                .hasMessageContaining("too many filtered rows");
+
+        pushFile(cluster.getClient(), "items", fileName, ROWS.replace("1,a", "1,x"));
+
+        assertThat(countRows("items")).isEqualTo("4");
+    }
+
+    @Test
+    void acceptsEmptyPushOfMarkerAsByTheCommandOfAnEarlierRelease() throws IOException {
+        pushFile(cluster.getClient(), "items", "items.csv", ROWS);
+        String marker = new LoadFile(directory.resolve("items.csv")).derivePathLabel("items");
+
+        assertThat(cluster.getClient()
+                        .pushBatch(Push.ofText(database, "items", marker, ""))
+                        .duplicate())
+                .isTrue();
+    }
+
+    @Test
+    void refusesFileWhoseCopyCommitsOnAnotherMachineAfterTheLookups() {
+        assertThatThrownBy(() -> pushWithoutSharedLocks(formatRows(100), "copy.csv", formatRows(200)))
+                .hasMessageContaining("rows of a loaded file");
+
+        assertThat(countRows("items")).isEqualTo("200");
+    }
+
+    @Test
+    void loadsReplacedFileWhosePathAnotherMachineCommitsAfterTheLookups() throws IOException {
+        allowsReplacedFiles = true;
+
+        pushWithoutSharedLocks(formatRows(100), "items.csv", ROWS);
+
+        assertThat(countRows("items")).isEqualTo("104");
+    }
+
+    @Test
+    void refusesMarkerThatIsNoDerivedLabel() {
+        Push push = Push.ofText(database, "items", "label", ROWS).withOptions(Map.of("cinder-markers", "batch-1"));
+
+        assertThatThrownBy(() -> cluster.getClient().pushBatch(push)).hasMessageContaining("cinder-markers");
+    }
+
+    private static String formatRows(int rowCount) {
+        return IntStream.range(0, rowCount).mapToObj("%d,name\n"::formatted).collect(Collectors.joining());
+    }
+
+    /// Ends the command when the cluster has committed the label that contains `labelPart`.
+    private void pushUntilResponse(String labelPart) {
+        assertThatThrownBy(() -> pushThroughProxy((request, response) ->
+                        request.target().contains(labelPart) ? new RawResponse(403, "", 0) : response))
+                .isInstanceOf(ClientException.class);
+    }
+
+    /// Loads `otherText` between the lookups for `text` and its rows. Another cluster ID separates their locks.
+    private void pushWithoutSharedLocks(String text, String otherFileName, String otherText) throws IOException {
+        var otherCommand = new FutureTask<>(() -> {
+            pushFile(cluster.getClient(), "items", otherFileName, otherText);
+            return Files.writeString(directory.resolve("items.csv"), text);
+        });
+        pushThroughProxy(text, (request, response) -> {
+            if (request.target().contains("source-")) {
+                otherCommand.run();
+            }
+            return new RawResponse(response.status(), response.body().replaceAll("\"[-0-9a-f]{36}\"", "\"other\""), 0);
+        });
     }
 
     @Test
@@ -270,16 +361,17 @@ class FilePusherTest {
     }
 
     private static RawRequest readRequest(HttpExchange exchange) throws IOException {
-        String tableId = exchange.getRequestHeaders().getFirst("cinder-table-id");
         return new RawRequest(
                 exchange.getRequestMethod(),
                 exchange.getRequestURI().toString(),
-                tableId == null ? Map.of() : Map.of("cinder-table-id", tableId),
+                Stream.of("cinder-table-id", "cinder-markers")
+                        .filter(exchange.getRequestHeaders()::containsKey)
+                        .collect(Collectors.toMap(name -> name, exchange.getRequestHeaders()::getFirst)),
                 ByteBuffer.wrap(exchange.getRequestBody().readAllBytes()));
     }
 
     private PushResult pushFile(CinderClient client, String table, String fileName, String text) throws IOException {
-        return new FilePusher(client, database, table, false, _ -> {})
+        return new FilePusher(client, database, table, allowsReplacedFiles, _ -> {})
                 .pushWithDerivedLabels(Files.writeString(directory.resolve(fileName), text), Map.of());
     }
 
