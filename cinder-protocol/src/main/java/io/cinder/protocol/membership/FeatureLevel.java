@@ -37,7 +37,7 @@ import java.util.Map;
 /// - Two-phase transactions: the table name of the begin, and the `prepared_timeout` of a begin or load.
 /// - File loads: `SourceFile.maxChangeTimeNanos`, and fingerprint version 2 with `SubmitFileLoad.version1Fingerprint`.
 /// - Revocations: they cancel backups, restores, and file loads that lose their `FileLoadSpec.sourceScope`.
-/// - Labels: `inputBytes`.
+/// - Labels: `inputBytes`, and `CommitTransaction.markers`.
 /// - Restores: `BackupLabel.kind`, `backupName` and `frozenTime` of tables, the log indexes of former table names,
 ///   and `TABLE_COPY` and `RESTORED_COMMIT_KIND` records.
 /// - Unused partitions: `CreatePartitions.dropsIfUnused`, `lastClaimantId` of partitions, and `DropUnusedPartitions`.
