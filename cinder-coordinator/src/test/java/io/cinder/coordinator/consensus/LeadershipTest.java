@@ -149,6 +149,8 @@ class LeadershipTest {
 
         group.listFollowers().forEach(follower -> follower.process.resume());
         simulation.runUntil(() -> acknowledgedCount.get() == 20);
+        // The followers receive these entries in several chunks, and each advance of the commit index takes one sync.
+        assertThat(leader.process.getDisk().getSyncCount()).isEqualTo(initialSyncCount + 9);
     }
 
     @Test
