@@ -15,3 +15,6 @@ Both are refused. A delimiter that is no line ending still loads a text of sever
 **Tests.** `CsvTest.refusesSkippedLineThatHidesRowsBehindCarriageReturns` and the two after it.
 
 **Cost.** A title with an unquoted line break that is not the delimiter is refused too.
+
+**Later finds.** An independent test of this fix, run by a model, found that a delimiter such as `\n|` was taken for a second line,
+and that a skipped blank line with another ending still hid a row. `CsvTest` has a case for each.

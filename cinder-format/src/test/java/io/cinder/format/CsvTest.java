@@ -315,6 +315,18 @@ class CsvTest {
     }
 
     @Test
+    void refusesSkippedBlankLineWithAnotherLineEnding() {
+        assertThatThrownBy(() -> readRows("\n1,a\r\n2,b\r\n", "skip_lines=1", "line_delimiter=\\r\\n"))
+                .hasMessageContaining("line_delimiter");
+    }
+
+    @Test
+    void skipsHeaderWhoseDelimiterContainsLineFeed() {
+        assertThat(readRows("c0,c1\n|1,a\n|", "skip_lines=1", "line_delimiter=\\n|"))
+                .isEqualTo("[[1, a]]");
+    }
+
+    @Test
     void refusesOneColumnWithOtherLineEndingsThanItsHeaderOrDelimiter() {
         List<Column> columns = List.of(new Column(0, "name", DataType.STRING, true));
 

@@ -130,7 +130,10 @@ public final class CsvPreamble {
         String line = lineEnd == ByteSearch.NOT_FOUND || hasQuoteError
                 ? new String(buffer, start, (lineEnd == ByteSearch.NOT_FOUND ? end : lineEnd) - start, UTF_8)
                 : readUnquotedText(buffer, start, end);
-        if (line.strip().lines().count() > 1) {
+        // Blank lines before a header are ignored, but each counts as a skipped line.
+        boolean startsWithSkippedLine =
+                skippedLineCount > 0 && line.stripTrailing().contains("\n");
+        if (startsWithSkippedLine || line.strip().lines().count() > 1) {
             throw createError(buffer, start, end, CsvDiagnosis.describeLineEndings(syntax, line));
         }
     }
@@ -144,7 +147,9 @@ public final class CsvPreamble {
         do {
             int fieldStart = cursor.getPosition();
             terminator = cursor.readField();
-            String field = new String(buffer, fieldStart, cursor.getPosition() - fieldStart, ISO_8859_1);
+            int fieldEnd = cursor.getPosition()
+                    - (terminator == CsvCursor.Terminator.LINE_DELIMITER ? syntax.lineDelimiter().length : 0);
+            String field = new String(buffer, fieldStart, fieldEnd - fieldStart, ISO_8859_1);
             boolean isQuoted = syntax.quoting() == CsvSyntax.Quoting.ENCLOSED
                     && (syntax.trimSpace() ? field.stripLeading() : field).startsWith(quote);
             text.append(isQuoted ? quote : field);
