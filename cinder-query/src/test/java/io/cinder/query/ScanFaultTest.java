@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -143,6 +144,30 @@ class ScanFaultTest {
         assertThat(cluster.tables.getOpenSnapshotCount()).isZero();
         cluster.simulation.runFor(Duration.ofSeconds(1));
         assertThat(cluster.sumGauges("cinder_query_memory_bytes")).isZero();
+    }
+
+    /// Each tablet has 12 MB of rows.
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT FIRST_VALUE(text) OVER () FROM wide", "SELECT text FROM wide ORDER BY text"})
+    void spoolsNoMoreRowsThanTheirReaderCouldRetain(String sql) {
+        long maxQueryMemoryBytes = 3 << 20;
+        SimulatedQueryCluster cluster = createCluster(1, maxQueryMemoryBytes, STREAMING);
+        cluster.tables.createTable("CREATE TABLE wide (text STRING) DISTRIBUTED BY HASH (text) BUCKETS 4");
+        Lists.partition(
+                        LongStream.range(0, 48_000)
+                                .mapToObj(id -> List.of(id + "x".repeat(1000)))
+                                .toList(),
+                        100)
+                .forEach(rows -> cluster.tables.loadRows("wide", rows));
+        var sentBytes = new AtomicLong();
+        cluster.simulation.getNetwork().setFrameFilter(frame -> sentBytes.addAndGet(frame.bytes().length) > 0);
+
+        try (QueryResult result =
+                cluster.engine.executeQuery(sql, List.of(), SimulatedQueryCluster.createSession(null))) {
+            assertThatThrownBy(result::readBatch).hasMessageContaining("maxQueryMemoryBytes");
+        }
+
+        assertThat(sentBytes).hasValueBetween(1, 6 * maxQueryMemoryBytes);
     }
 
     @Test

@@ -60,7 +60,10 @@ final class GatherOperator implements Operator {
                 () -> {
                     DistributedScan started =
                             router.startScan(gather.fragment(), targets, timeout, memory, deadline.getCpuMeter());
-                    if (isRepeatable) {
+                    if (context.isOutputRetained()) {
+                        // Its reader needs the memory of the hashes, and returns no row before the scan ends.
+                        started.setMaxSpooledBytes(memory.getMaxQueryBytes());
+                    } else if (isRepeatable) {
                         started.allowRepetition();
                     }
                     return started;

@@ -12,14 +12,20 @@ import java.util.function.LongConsumer;
 ///
 /// @param activityCheck throws once the query is cancelled or has timed out
 /// @param taskCount returns the number of tasks that share the rows of the scan
+/// @param isOutputRetained whether a later operator collects the rows of this one in memory
 public record ExecutionContext(
-        MemoryAccount memory, Runnable activityCheck, TimeSlice timeSlice, IntSupplier taskCount, StepProfile profile) {
+        MemoryAccount memory,
+        Runnable activityCheck,
+        TimeSlice timeSlice,
+        IntSupplier taskCount,
+        StepProfile profile,
+        boolean isOutputRetained) {
     public ExecutionContext(MemoryAccount memory, Runnable activityCheck) {
         this(memory, activityCheck, TimeSlice.createUnlimited(), () -> 1);
     }
 
     public ExecutionContext(MemoryAccount memory, Runnable activityCheck, TimeSlice timeSlice, IntSupplier taskCount) {
-        this(memory, activityCheck, timeSlice, taskCount, StepProfile.createRoot());
+        this(memory, activityCheck, timeSlice, taskCount, StepProfile.createRoot(), /* isOutputRetained= */ false);
     }
 
     public void checkActive() {
@@ -28,11 +34,15 @@ public record ExecutionContext(
 
     /// Returns a context whose memory can be released separately.
     ExecutionContext openChild() {
-        return new ExecutionContext(memory.openChild(), activityCheck, timeSlice, taskCount, profile);
+        return new ExecutionContext(memory.openChild(), activityCheck, timeSlice, taskCount, profile, isOutputRetained);
     }
 
     ExecutionContext withProfile(StepProfile newProfile) {
-        return new ExecutionContext(memory, activityCheck, timeSlice, taskCount, newProfile);
+        return new ExecutionContext(memory, activityCheck, timeSlice, taskCount, newProfile, isOutputRetained);
+    }
+
+    ExecutionContext withOutputRetained(boolean isRetained) {
+        return new ExecutionContext(memory, activityCheck, timeSlice, taskCount, profile, isRetained);
     }
 
     /// Returns evaluators that charge their vectors and strings to this context.

@@ -73,13 +73,28 @@ public final class OperatorFactory {
     }
 
     private Operator startStep(PlanNode node, ExecutionContext parent) {
-        ExecutionContext context =
-                rootContext.openChild().withProfile(parent.profile().addChild(node));
+        ExecutionContext context = rootContext
+                .openChild()
+                .withProfile(parent.profile().addChild(node))
+                .withOutputRetained(parent.isOutputRetained());
         context.memory().addBytes(getOutputBytes(node));
         long startNanos = nanoClock.getAsLong();
-        Operator operator = createStep(node, context, input -> createOperator(input, context));
+        Operator operator = createStep(
+                node,
+                context,
+                input -> createOperator(input, context.withOutputRetained(isInputRetained(node, input, context))));
         context.profile().addRows(0, nanoClock.getAsLong() - startNanos);
         return new ManagedOperator(operator, context);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The two inputs of a join can be equal.
+    private static boolean isInputRetained(PlanNode node, PlanNode input, ExecutionContext context) {
+        return switch (node) {
+            case PlanNode.Sort _, PlanNode.Window _, PlanNode.Shared _, PlanNode.Broadcast _ -> true;
+            case PlanNode.Join join -> input == join.right();
+            case PlanNode.Project _, PlanNode.UnionAll _ -> context.isOutputRetained();
+            default -> false;
+        };
     }
 
     private Operator createStep(PlanNode node, ExecutionContext context, Function<PlanNode, Operator> inputs) {

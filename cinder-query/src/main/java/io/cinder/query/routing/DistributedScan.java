@@ -86,6 +86,7 @@ public final class DistributedScan {
     private boolean isSplit;
     private boolean hasSpoolFailed;
     private boolean allowsRepetition;
+    private long maxSpooledBytes = Long.MAX_VALUE;
     private Cancellable deadlineTimer = () -> {};
 
     private @Nullable CompletableFuture<Batches> reader;
@@ -123,6 +124,11 @@ public final class DistributedScan {
     /// Lets another attempt return all rows of a tablet whose result was interrupted. Call it before the first read.
     public void allowRepetition() {
         allowsRepetition = true;
+    }
+
+    /// Streams the rest of a tablet once its spool exceeds `sizeBytes`. Call it before the first read.
+    public void setMaxSpooledBytes(long sizeBytes) {
+        maxSpooledBytes = sizeBytes;
     }
 
     public void close() {
@@ -232,7 +238,13 @@ public final class DistributedScan {
                         bufferNextPage(attempt, result);
                     } else if (attempt.spool().hasBatches() || canSpool(attempt)) {
                         postponeHedges(attempt, scheduler.getNanoTime() - requestNanos);
-                        spoolBatches(attempt, () -> bufferNextPage(attempt, result));
+                        spoolBatches(attempt, () -> {
+                            if (attempt.spool().getSizeBytes() > maxSpooledBytes) {
+                                result.complete(null);
+                            } else {
+                                bufferNextPage(attempt, result);
+                            }
+                        });
                     } else {
                         result.complete(null);
                     }
@@ -435,7 +447,9 @@ public final class DistributedScan {
         readerBytes += attempt.scan().getBufferedBytes();
         ScanTablet tablet = attempt.tablets().getFirst();
         var part = new Part(
-                allowsRepetition && tablet.isReadInParts() ? tablet.getVersion().tabletId() : null,
+                allowsRepetition && tablet.isReadInParts() && tablet.hasSeveralReplicas()
+                        ? tablet.getVersion().tabletId()
+                        : null,
                 attempt.scan().getScanId(),
                 attempt.scan().takeBatches(),
                 !hasMorePages(attempt));
