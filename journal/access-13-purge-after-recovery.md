@@ -7,7 +7,10 @@ and purged. The purge succeeded, but the data files still had their values. No q
 
 **Cause.** A new epoch only hides versions of a merged rowset. Those rows keep their earlier transaction IDs, which no removal names.
 
-**Fix.** A purge also erases the rows of each version that its rowset does not hold.
+**Fix.** After a recovery, a purge also erases the rows of each earlier version that its rowset does not hold.
+
+**First attempt.** It erased all hidden rows. An independent test, run by a model, read that exchanged merges hide rows in plain use too,
+so new loads could have made the purge repeat its passes.
 
 **Test.** `PurgeInTransitTest.erasesMergedRowsOfVersionsThatNewEpochDiscarded`.
 

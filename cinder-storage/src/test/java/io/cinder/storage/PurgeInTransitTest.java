@@ -89,7 +89,7 @@ class PurgeInTransitTest {
             cluster.getService(nodeIndex).servePurges((_, _, _) -> Map.of(), _ -> () -> 0);
         }
 
-        assertThat(runPass(0)).isTrue();
+        assertThat(runPass(5)).isTrue();
 
         try (TabletSnapshot snapshot = simulation.await(cluster.openSnapshot(0, StorageCluster.TABLET, 2))) {
             assertThat(snapshot.openSegments())

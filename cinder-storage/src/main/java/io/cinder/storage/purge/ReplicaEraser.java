@@ -116,9 +116,11 @@ public record ReplicaEraser(
             Segment input = inputs.get(index);
             Map<Integer, BitSet> removedRows = finder.findRemovedRows(input, scope.removals(), checkActive);
             // No removal names the rows that a new epoch has discarded, but a resent load may have the same values.
-            boolean hasHiddenRows = input.readVersions().stream()
-                    .anyMatch(entry ->
-                            entry.rowCount() > 0 && !rowset.getVersions().contains(entry.version()));
+            boolean hasHiddenRows = scope.epoch() > 0
+                    && input.readVersions().stream()
+                            .anyMatch(entry -> entry.rowCount() > 0
+                                    && !rowset.getVersions().contains(entry.version())
+                                    && scope.closedTransactions().contains(entry.transactionId()));
             if (rewritesAll || hasHiddenRows || !removedRows.isEmpty() || input.hasDroppedColumn(schema)) {
                 try (MemoryReservation memory = memoryPool.openReservation("a purge")) {
                     memory.forceAddBytes(MergePlanner.INPUT_COPY_COUNT * MergePlanner.sumRowGroupBytes(List.of(input)));
