@@ -144,6 +144,8 @@ public record BackupCommands(
                 table.getId(),
                 table.getDescriptor().definition(),
                 table.copyPartitions().stream()
+                        // A partition that only uncommitted loads have claimed would never be dropped from a copy.
+                        .filter(partition -> partition.hasCommits() || partition.getLastClaimantId() == 0)
                         .map(BackupCommands::describePartition)
                         .toList(),
                 routineLoads.exportJobs(table.getId()),

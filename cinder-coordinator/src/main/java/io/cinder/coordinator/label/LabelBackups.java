@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -72,7 +73,7 @@ public final class LabelBackups {
         this.store = store;
         this.catalog = catalog;
         this.labels = labels;
-        replacements = new TableReplacements(store, catalog);
+        replacements = new TableReplacements(store, catalog, this::findSuccessorName);
         kinds = new RestoredCommitKinds(store, replacements);
         storedTables = store.openMap(RecordType.RESTORED_LABELS, RestoredTable.class);
         storedTables.forEachValue(this::indexTable);
@@ -193,9 +194,18 @@ public final class LabelBackups {
 
     private CommitKind getKind(CompactRecord commit, TableAtSnapshot table) {
         TransactionId id = commit.transactionId();
-        return id.value() < 0
+        CommitKind kind = id.value() < 0
                 ? kinds.getKind(commit.tableId(), id)
                 : table.getKind().apply(id);
+        return kind.withSuccessorName(replacements
+                .findSuccessor(commit.tableId(), id, commit.commitIndex())
+                .map(successorId ->
+                        catalog.getTable(successorId).getDescriptor().getName().toLowerCase(Locale.ROOT))
+                .orElse(null));
+    }
+
+    private Optional<String> findSuccessorName(TableId tableId, TransactionId restoredId) {
+        return Optional.ofNullable(kinds.getKind(tableId, restoredId).successorName());
     }
 
     /// Returns the snapshot times of the database's restored tables, those in the recycle bin included.

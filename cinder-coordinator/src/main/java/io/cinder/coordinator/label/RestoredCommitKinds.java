@@ -19,7 +19,8 @@ import java.util.Optional;
 
 /// The kinds of the commits that were restored from feature level 3, on disk only. Confined to the event loop.
 ///
-/// The key is `originalId:int64 tableId:int64 restoredId:int64`. One-phase commits, which are the most, have no record.
+/// The key is `originalId:int64 tableId:int64 restoredId:int64`. One-phase commits without a successor, which are the
+/// most, have no record.
 public final class RestoredCommitKinds {
     private final StateStore store;
     private final TableReplacements replacements;
@@ -49,7 +50,7 @@ public final class RestoredCommitKinds {
 
     void addKind(TableId tableId, BackupLabel label) {
         CommitKind kind = Objects.requireNonNullElse(label.kind(), CommitKind.UNKNOWN);
-        if (!kind.onePhase() && store.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
+        if (!kind.equals(CommitKind.ONE_PHASE) && store.getFeatureLevel() >= FeatureLevel.LEVEL_3) {
             kinds.putValue(createKey(tableId, label.transactionId()), kind);
         }
     }

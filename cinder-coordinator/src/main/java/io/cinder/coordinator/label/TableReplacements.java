@@ -1,5 +1,6 @@
 package io.cinder.coordinator.label;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import io.cinder.coordinator.catalog.CatalogState;
@@ -7,22 +8,27 @@ import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.backup.SnapshotManifest;
+import io.cinder.protocol.metadata.TableDescriptor;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /// Records which tables a restored copy has replaced, from feature level 3. Confined to the event loop.
 ///
 /// A copy replaces its original table, and the other copies of that table, by taking the name that the table had in the
 /// backup. While it has that name, it is the *successor* of their restored commits, and of those that they made before
-/// they lost the name. Clients resend these to the copy.
+/// they lost the name. Clients resend these to the copy. When it first takes the name, it also replaces the tables that
+/// lost it since the snapshot. If it is swapped with its original before that, the original's name counts instead.
 ///
 /// Only the first replacement of a table by a copy counts. Later swaps of the two are ordinary ones, across which a
 /// retry must not load its batch again.
@@ -35,7 +41,10 @@ public final class TableReplacements {
     /// @param renameIndex the log index at which the replaced table lost the name
     private record Replacement(TableId tableId, long renameIndex) {}
 
-    private record Copy(TableId id, Origin origin, List<Replacement> replacements) {
+    private record FormerName(DatabaseId databaseId, String name) {}
+
+    /// @param minRenameIndex the first log index after the snapshot, or 0 once the copy has taken the name of `origin`
+    private record Copy(TableId id, Origin origin, List<Replacement> replacements, long minRenameIndex) {
         /// Returns 0 unless this copy has replaced the table.
         long getRenameIndex(TableId tableId) {
             return replacements.stream()
@@ -48,12 +57,18 @@ public final class TableReplacements {
 
     private final StateStore store;
     private final CatalogState catalog;
+    private final BiFunction<TableId, TransactionId, Optional<String>> findSuccessorName;
     private final StoredMap<Copy> storedCopies;
     private final Map<TableId, Copy> copies = new TreeMap<>();
 
-    TableReplacements(StateStore store, CatalogState catalog) {
+    /// @param findSuccessorName returns the name of the successor that a restored commit had at its backup
+    TableReplacements(
+            StateStore store,
+            CatalogState catalog,
+            BiFunction<TableId, TransactionId, Optional<String>> findSuccessorName) {
         this.store = store;
         this.catalog = catalog;
+        this.findSuccessorName = findSuccessorName;
         storedCopies = store.openMap(RecordType.TABLE_COPY, Copy.class);
         storedCopies.forEachValue(copy -> copies.put(copy.id(), copy));
         catalog.addRenameListener(this::recordReplacements);
@@ -64,18 +79,22 @@ public final class TableReplacements {
     /// @param tableIds in the order of the tables of `manifest`
     public void addCopies(SnapshotManifest manifest, List<TableId> tableIds) {
         UUID clusterId = manifest.position().cluster().clusterId();
+        long minRenameIndex =
+                clusterId.equals(getClusterId()) ? manifest.position().logIndex() + 1 : 1;
         for (int index = 0; index < tableIds.size(); index++) {
             SnapshotManifest.Table source = manifest.tables().get(index);
             String name = source.backupName();
             if (name != null) {
                 var origin = new Origin(clusterId, source.id(), name.toLowerCase(Locale.ROOT));
-                putCopy(new Copy(tableIds.get(index), resolveOrigin(origin), List.of()));
+                putCopy(new Copy(tableIds.get(index), resolveOrigin(origin), List.of(), minRenameIndex));
             }
         }
-        for (TableId id : List.copyOf(copies.keySet())) {
-            if (catalog.findRetainedTable(id).isEmpty()) {
-                copies.remove(id);
-                storedCopies.deleteValue(id.value());
+        for (Copy copy : List.copyOf(copies.values())) {
+            // The record of a deleted copy links its backups to the tables that it replaced.
+            if (Stream.concat(Stream.of(copy.id()), copy.replacements().stream().map(Replacement::tableId))
+                    .allMatch(id -> catalog.findRetainedTable(id).isEmpty())) {
+                copies.remove(copy.id());
+                storedCopies.deleteValue(copy.id().value());
             }
         }
         recordReplacements();
@@ -84,9 +103,14 @@ public final class TableReplacements {
     /// Returns the successor of a commit of `tableId`, which must not be dropped.
     public Optional<TableId> findSuccessor(TableId tableId, TransactionId transactionId, long commitIndex) {
         TableState table = catalog.getTable(tableId);
+        boolean isRestored = transactionId.value() < 0;
+        String successorName =
+                isRestored ? findSuccessorName.apply(tableId, transactionId).orElse(null) : null;
         return copies.values().stream()
-                .filter(copy -> isReplacing(copy, table)
-                        && (transactionId.value() < 0 || commitIndex <= copy.getRenameIndex(tableId)))
+                .filter(copy -> isRestored
+                        ? hasSameOrigin(copy, table) || copy.origin().name().equals(successorName)
+                        : commitIndex <= copy.getRenameIndex(tableId))
+                .filter(copy -> holdsName(copy, table))
                 .map(Copy::id)
                 .findFirst();
     }
@@ -97,6 +121,7 @@ public final class TableReplacements {
     }
 
     private void recordReplacements() {
+        recordFirstNames();
         ListMultimap<Origin, Copy> copiesByOrigin = Multimaps.index(copies.values(), Copy::origin);
         for (Copy copy : copiesByOrigin.values()) {
             List<Replacement> added = Stream.concat(
@@ -104,12 +129,11 @@ public final class TableReplacements {
                             copiesByOrigin.get(copy.origin()).stream().map(Copy::id))
                     .distinct()
                     .flatMap(id -> catalog.findTable(id).stream())
-                    .filter(table -> isReplacing(copy, table) && copy.getRenameIndex(table.getId()) == 0)
+                    .filter(table -> hasSameOrigin(copy, table)
+                            && holdsName(copy, table)
+                            && copy.getRenameIndex(table.getId()) == 0)
                     .map(table -> new Replacement(
-                            table.getId(),
-                            table.getDescriptor()
-                                    .definition()
-                                    .getRenameIndex(copy.origin().name())))
+                            table.getId(), getRenameIndex(table, copy.origin().name())))
                     .filter(replacement -> replacement.renameIndex() > 0)
                     .toList();
             if (!added.isEmpty()) {
@@ -117,17 +141,63 @@ public final class TableReplacements {
                         copy.id(),
                         copy.origin(),
                         Stream.concat(copy.replacements().stream(), added.stream())
-                                .toList()));
+                                .toList(),
+                        copy.minRenameIndex()));
             }
         }
     }
 
-    /// Returns whether `table` is the original or another copy, in whose database `copy` has the name of the backup.
-    private boolean isReplacing(Copy copy, TableState table) {
+    /// Records the replacements of the copies that have just taken the name of their original for the first time.
+    private void recordFirstNames() {
+        List<Copy> pending = copies.values().stream()
+                .filter(copy -> copy.minRenameIndex() > 0
+                        && catalog.findTable(copy.id()).isPresent())
+                .toList();
+        if (pending.isEmpty()) {
+            return;
+        }
+        ListMultimap<FormerName, TableState> tablesByFormerName = ArrayListMultimap.create();
+        catalog.streamTables().sorted(Comparator.comparing(TableState::getId)).forEachOrdered(table -> {
+            for (String name : table.getDescriptor().definition().listFormerNames()) {
+                tablesByFormerName.put(new FormerName(table.getDescriptor().databaseId(), name), table);
+            }
+        });
+        for (Copy copy : pending) {
+            TableDescriptor descriptor = catalog.getTable(copy.id()).getDescriptor();
+            String name = descriptor.getName().toLowerCase(Locale.ROOT);
+            List<TableState> formerHolders = tablesByFormerName.get(new FormerName(descriptor.databaseId(), name));
+            Origin origin = formerHolders.stream()
+                    .filter(table -> hasSameOrigin(copy, table) && getRenameIndex(table, name) == store.getLogIndex())
+                    .map(table -> resolveOrigin(new Origin(getClusterId(), table.getId(), name)))
+                    .findFirst()
+                    .orElse(copy.origin());
+            if (origin.name().equals(name)) {
+                List<Replacement> replacements = formerHolders.stream()
+                        // The rename indexes of a copy may be those of another table or cluster.
+                        .filter(table -> !isCopy(table.getId()))
+                        .map(table -> new Replacement(table.getId(), getRenameIndex(table, name)))
+                        .filter(replacement -> replacement.renameIndex() >= copy.minRenameIndex())
+                        .toList();
+                putCopy(new Copy(copy.id(), origin, replacements, /* minRenameIndex= */ 0));
+            }
+        }
+    }
+
+    private static long getRenameIndex(TableState table, String formerName) {
+        return table.getDescriptor().definition().getRenameIndex(formerName);
+    }
+
+    /// Returns whether `table` is the original of `copy`, or a copy of that original.
+    private boolean hasSameOrigin(Copy copy, TableState table) {
+        return resolveOrigin(
+                        new Origin(getClusterId(), table.getId(), copy.origin().name()))
+                .equals(copy.origin());
+    }
+
+    /// Returns whether `copy` is another table in the database of `table`, and has the name of its origin.
+    private boolean holdsName(Copy copy, TableState table) {
         String name = copy.origin().name();
         return !copy.id().equals(table.getId())
-                && resolveOrigin(new Origin(getClusterId(), table.getId(), name))
-                        .equals(copy.origin())
                 && catalog.findTable(copy.id())
                         .map(TableState::getDescriptor)
                         .filter(descriptor -> descriptor

@@ -162,7 +162,7 @@ public final class TransactionHistory {
         }
         return findRecord(transactionId)
                 .filter(TransactionRecord::twoPhase)
-                .map(record -> new CommitKind(/* onePhase= */ false, record.label()))
+                .map(record -> new CommitKind(/* onePhase= */ false, record.label(), /* successorName= */ null))
                 .orElse(CommitKind.ONE_PHASE);
     }
 

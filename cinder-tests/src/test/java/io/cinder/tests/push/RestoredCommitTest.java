@@ -190,6 +190,96 @@ class RestoredCommitTest {
                 .contains("not found");
     }
 
+    @Test
+    void keepsReplacedCommitsAbsentThroughBackups() {
+        long earlierId = commitBatch(1);
+        runBackup("first");
+        long laterId = commitBatch(2);
+        pushBatch("items", 3);
+        swapInCopy("first", "replaced");
+        pushBatch("replaced", 4);
+        for (String snapshotName : List.of("second", "third")) {
+            runBackup(snapshotName);
+            executeSql("DROP DATABASE " + database + " FORCE");
+            runRestore(snapshotName, "items, replaced");
+
+            assertCommitAbsent(laterId, 2);
+            assertThat(commitById(earlierId)).contains(SUCCESS);
+            assertThat(client.sendStep(0, "commit", "batch-1")).isEqualTo("OK");
+            assertThat(client.getLabelState("batch-4")).isEqualTo("VISIBLE");
+        }
+        assertThat(pushBatch("replaced", 3)).contains(DUPLICATE);
+        assertThat(pushBatch("items", 3)).contains(SUCCESS);
+        assertThat(client.readBatchIds()).containsExactly(1, 3);
+        executeSql("ALTER TABLE items SWAP WITH replaced");
+        assertThat(commitById(laterId)).contains(SUCCESS);
+    }
+
+    @Test
+    void replacesOriginalWithCopyOfDeletedCopy() {
+        runBackup("first");
+        long id = commitBatch(1);
+        swapInCopy("first", "replaced");
+        runBackup("second");
+        executeSql("DROP TABLE items FORCE");
+        runRestore("second", "items AS inspected");
+        runRestore("second", "items");
+
+        assertCommitAbsent(id, 1);
+    }
+
+    @Test
+    void replacesOriginalThatWasRenamedAfterBackup() {
+        executeSql("ALTER TABLE items RENAME draft");
+        runBackup("first");
+        executeSql("ALTER TABLE draft RENAME items");
+        long id = commitBatch(1);
+        runRestore("first", "draft AS replaced");
+        assertThat(commitById(id)).contains(SUCCESS);
+        executeSql("ALTER TABLE items SWAP WITH replaced");
+
+        assertCommitAbsent(id, 1);
+        executeSql("ALTER TABLE items SWAP WITH replaced");
+        assertThat(commitById(id)).contains(SUCCESS);
+    }
+
+    @Test
+    void replacesRecreatedTableButNotLaterSwapPartner() {
+        runBackup("first");
+        executeSql("DROP TABLE items", Batches.CREATE_TABLE);
+        long replacedId = commitBatch(1);
+        swapInCopy("first", "replaced");
+        assertCommitAbsent(replacedId, 1);
+
+        executeSql("CREATE TABLE other LIKE items", "ALTER TABLE items SWAP WITH other");
+        long swappedId = commitBatch(2);
+        executeSql("ALTER TABLE items SWAP WITH other");
+        assertThat(commitById(swappedId)).contains(SUCCESS);
+        assertThat(pushBatch("items", 2)).contains(CONFLICT);
+    }
+
+    @Test
+    void omitsPartitionOfUncommittedLoadFromBackup() {
+        executeSql(
+                "CREATE TABLE events (day DATE) PARTITION BY date_trunc('day', day)",
+                "INSERT INTO events VALUES ('2020-01-01')");
+        RawRequest push = Batches.createPush(database, "events", "open", "2020-01-02\n");
+        assertThat(sendRequest(push.withHeader("two_phase_commit", "true"))).contains(SUCCESS);
+        runBackup("first");
+        runRestore("first", "events AS restored");
+
+        assertThat(cluster.getClient()
+                        .executeStatement(database, "SHOW PARTITIONS FROM restored")
+                        .rows())
+                .hasSize(1);
+        assertThat(sendRequest(client.createSecondPhase("commit", "open"))).contains(SUCCESS);
+    }
+
+    private void assertCommitAbsent(long id, int batchId) {
+        assertThat(commitById(id)).contains(NOT_FOUND);
+        assertThat(commitByLabel(batchId)).contains(NOT_FOUND);
+    }
+
     private void swapInCopy(String snapshotName, String replacedName) {
         runRestore(snapshotName, "items AS " + replacedName);
         executeSql("ALTER TABLE items SWAP WITH " + replacedName);

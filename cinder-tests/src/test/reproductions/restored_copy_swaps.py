@@ -1,0 +1,51 @@
+"""Repeated commits after a restored copy took a table's name by statements that count as ordinary renames."""
+
+from known_support import IS_CONTROL, count_rows, create_cluster, run_cases, send_transaction_step
+from lib.bar import require, wait_until
+from lib.client import DATABASE
+
+
+def run_job(client, verb, clauses):
+    client.execute_sql(f"{verb} SNAPSHOT {DATABASE}.{clauses}")
+    wait_until(lambda: all(job["State"] == "FINISHED" for job in client.fetch_records(f"SHOW {verb} FROM {DATABASE}")), 90, verb)
+
+
+def create_table_and_copy(cluster, table):
+    client = cluster.clients[0]
+    client.execute_sql(f"CREATE DATABASE IF NOT EXISTS {DATABASE}")
+    client.execute_sql(f"CREATE TABLE {table} (id INT) PROPERTIES ('replication_num' = '1')")
+    client.execute_sql(f"CREATE REPOSITORY {table} WITH LOCAL ON LOCATION 'file://{cluster.import_directory}/{table}'")
+    run_job(client, "BACKUP", f"{table} TO {table} ON ({table})")
+    run_job(client, "RESTORE", f"{table} FROM {table} ON ({table} AS {table}_copy)")
+    return client
+
+
+def check_repeated_commit(client, table, statements):
+    transaction_id = str(send_transaction_step(client, "begin", table, table).body["TxnId"])
+    send_transaction_step(client, "load", table, table, b"1\n", txn_id=transaction_id)
+    send_transaction_step(client, "commit", table, table, txn_id=transaction_id)
+    require(count_rows(client, table) == 1, "the first commit failed")
+    for statement in statements:
+        client.execute_sql(statement)
+    status = send_transaction_step(client, "commit", table, table, txn_id=transaction_id).body["Status"]
+    require(status != "OK" or count_rows(client, table) == 1, f"the commit was confirmed, but table={table} lacks its row")
+
+
+def check_third_swap(cluster):
+    """The control omits the first two swaps."""
+    client = create_table_and_copy(cluster, "sales")
+    swap = "ALTER TABLE sales SWAP WITH sales_copy"
+    for _ in range(0 if IS_CONTROL else 2):
+        client.execute_sql(swap)
+    check_repeated_commit(client, "sales", [swap])
+
+
+def check_rename_to_later_name(cluster):
+    """The original got its name after the backup. The control swaps the copy in."""
+    client = create_table_and_copy(cluster, "draft")
+    client.execute_sql("ALTER TABLE draft RENAME orders")
+    renames = ["ALTER TABLE orders RENAME archived", "ALTER TABLE draft_copy RENAME orders"]
+    check_repeated_commit(client, "orders", ["ALTER TABLE orders SWAP WITH draft_copy"] if IS_CONTROL else renames)
+
+
+run_cases([check_third_swap, check_rename_to_later_name], lambda: create_cluster(1))
