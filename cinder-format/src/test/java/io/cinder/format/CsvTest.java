@@ -316,6 +316,7 @@ class CsvTest {
 
     @Test
     void refusesSkippedBlankLineWithAnotherLineEnding() {
+        assertThatThrownBy(() -> readRows("\r1,a\n2,b\n", "skip_lines=1")).hasMessageContaining("line_delimiter");
         assertThatThrownBy(() -> readRows("\n1,a\r\n2,b\r\n", "skip_lines=1", "line_delimiter=\\r\\n"))
                 .hasMessageContaining("line_delimiter");
     }

@@ -64,8 +64,8 @@ final class CsvDiagnosis {
                 && line.strip().lines().count() > 1;
     }
 
-    static String describeLineEndings(CsvSyntax syntax, String line) {
-        return hasBareCarriageReturn(syntax, line)
+    static String describeLineEndings(CsvSyntax syntax) {
+        return syntax.hasDefaultLineDelimiter()
                 ? CARRIAGE_RETURN_ADVICE
                 : "lines end with no line_delimiter; set line_delimiter to their line ending";
     }

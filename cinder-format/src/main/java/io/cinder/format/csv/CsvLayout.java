@@ -47,7 +47,7 @@ public record CsvLayout(CsvSyntax syntax, FieldMapping mapping, int optionalFiel
         if (CsvDiagnosis.hasOtherLineEnding(syntax, line)) {
             throw new CinderException(
                     ErrorCode.MALFORMED_INPUT,
-                    "The " + CsvDiagnosis.describeLineEndings(syntax, line)
+                    "The " + CsvDiagnosis.describeLineEndings(syntax)
                             + ", or end the input with its delimiter if it is one value");
         }
     }

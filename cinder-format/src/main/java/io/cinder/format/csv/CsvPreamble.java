@@ -131,10 +131,8 @@ public final class CsvPreamble {
                 ? new String(buffer, start, (lineEnd == ByteSearch.NOT_FOUND ? end : lineEnd) - start, UTF_8)
                 : readUnquotedText(buffer, start, end);
         // Blank lines before a header are ignored, but each counts as a skipped line.
-        boolean startsWithSkippedLine =
-                skippedLineCount > 0 && line.stripTrailing().contains("\n");
-        if (startsWithSkippedLine || line.strip().lines().count() > 1) {
-            throw createError(buffer, start, end, CsvDiagnosis.describeLineEndings(syntax, line));
+        if ((skippedLineCount > 0 ? line.stripTrailing() : line.strip()).lines().count() > 1) {
+            throw createError(buffer, start, end, CsvDiagnosis.describeLineEndings(syntax));
         }
     }
 
