@@ -13,7 +13,14 @@ streamed. Such an operator nearly always fails before it needs that rest.
 
 **Test.** `ScanFaultTest.spoolsNoMoreRowsThanTheirReaderCouldRetain`.
 
-**Cost.** None. An aggregate, or a filter on the receiving node, still gets a tablet's rows only once all have arrived.
+**Cost.** None.
+
+**Remains.** Below any other step of the receiving node, such as a join's probe, a limit or `DISTINCT`, a tablet is still written whole
+(`knownBugSpoolsWholeTabletsBelowAJoinOfTheReceivingNode`).
 
 **Row hashes.** An independent test of queries, run by a model, found that the hashes with which a scan continues on another replica
 took the memory of a join that had fitted before. They are now kept neither for such a reader nor for a tablet with one replica.
+
+**First attempt.** It also bounded the input of a sort with a limit, and of a projection below such operators. An independent test,
+run by a model, showed that those fit, and then stalled with a paused replica. Errors of the streamed rest were also reported as
+`DISK_FAILURE`.

@@ -146,10 +146,22 @@ class ScanFaultTest {
         assertThat(cluster.sumGauges("cinder_query_memory_bytes")).isZero();
     }
 
-    /// Each tablet has 12 MB of rows.
     @ParameterizedTest
     @ValueSource(strings = {"SELECT FIRST_VALUE(text) OVER () FROM wide", "SELECT text FROM wide ORDER BY text"})
     void spoolsNoMoreRowsThanTheirReaderCouldRetain(String sql) {
+        assertThat(countSentBytesUntilRefusal(sql)).isBetween(1L, 18L << 20);
+    }
+
+    /// An expected failure of CRASH-31: after a fix, its query belongs to the test above.
+    @Test
+    void knownBugSpoolsWholeTabletsBelowAJoinOfTheReceivingNode() {
+        assertThat(countSentBytesUntilRefusal(
+                        "SELECT FIRST_VALUE(text) OVER () FROM wide FULL JOIN (SELECT 'a' AS other) o ON text = other"))
+                .isGreaterThan(18L << 20);
+    }
+
+    /// Each tablet of the table `wide` has 12 MB of rows.
+    private static long countSentBytesUntilRefusal(String sql) {
         long maxQueryMemoryBytes = 3 << 20;
         SimulatedQueryCluster cluster = createCluster(1, maxQueryMemoryBytes, STREAMING);
         cluster.tables.createTable("CREATE TABLE wide (text STRING) DISTRIBUTED BY HASH (text) BUCKETS 4");
@@ -167,7 +179,7 @@ class ScanFaultTest {
             assertThatThrownBy(result::readBatch).hasMessageContaining("maxQueryMemoryBytes");
         }
 
-        assertThat(sentBytes).hasValueBetween(1, 6 * maxQueryMemoryBytes);
+        return sentBytes.get();
     }
 
     @Test

@@ -90,9 +90,10 @@ public final class OperatorFactory {
     @SuppressWarnings("ReferenceEquality") // The two inputs of a join can be equal.
     private static boolean isInputRetained(PlanNode node, PlanNode input, ExecutionContext context) {
         return switch (node) {
-            case PlanNode.Sort _, PlanNode.Window _, PlanNode.Shared _, PlanNode.Broadcast _ -> true;
+            case PlanNode.Sort sort -> sort.limit() == PlanNode.NO_LIMIT;
+            case PlanNode.Window _, PlanNode.Shared _, PlanNode.Broadcast _ -> true;
             case PlanNode.Join join -> input == join.right();
-            case PlanNode.Project _, PlanNode.UnionAll _ -> context.isOutputRetained();
+            case PlanNode.UnionAll _ -> context.isOutputRetained();
             default -> false;
         };
     }

@@ -459,14 +459,15 @@ public final class DistributedScan {
             unreadTabletCount -= attempt.tablets().size();
             sendMissingAttempts();
         } else {
+            boolean isSpooled = attempt.spool().hasBatches();
             Futures.addCallback(
-                    attempt.spool().hasBatches() ? readSpooledPage(attempt) : fetchPage(attempt),
+                    isSpooled ? readSpooledPage(attempt) : fetchPage(attempt),
                     scheduler,
                     _ -> {
                         readableAttempts.add(attempt);
                         completeRead();
                     },
-                    error -> replaceAcceptedAttempt(attempt, error));
+                    error -> replaceAcceptedAttempt(attempt, error, isSpooled));
         }
         return part;
     }
@@ -476,9 +477,9 @@ public final class DistributedScan {
     }
 
     /// @param attempt has one tablet, like every attempt that is read in parts
-    private void replaceAcceptedAttempt(ScanAttempt attempt, CinderException error) {
+    /// @param isSpooled whether the page that failed came from the spool
+    private void replaceAcceptedAttempt(ScanAttempt attempt, CinderException error, boolean isSpooled) {
         ScanTablet tablet = Iterables.getOnlyElement(attempt.tablets());
-        boolean isSpooled = attempt.spool().getSizeBytes() > 0;
         if (failure != null
                 || !tablet.hasSeveralReplicas()
                 || !(isSpooled || error.getCode().isRetryable())) {
