@@ -40,10 +40,16 @@ Its cost: a sum or cast of a large DOUBLE is now also refused inside a product o
 **Functions and variable divisors.** `ROUND((id - large) / divisor)` stored 0 for 7, and `SQRT(id - large)` 0 for 2, because their
 tolerances depend on the row and were taken as unlimited. The twin was a product of two columns within a rounded quotient.
 `ErrorEstimator` now computes such a call together with a bound of its error, and `ErrorColumns` carries that bound through groups,
-windows, joins and `UNION ALL`. Tests: `StoredErrorsTest`, and the two above.
+joins and `UNION ALL`. Tests: `StoredErrorsTest`, and the two above.
 
 Rejected: a tolerance of 0 refuses correct percentages of large sums. A tolerance expression for each operand repeats the divisor,
 and so can exceed the limit of a plan's size.
 
-Its cost: such a `DOUBLE` aggregate or window is computed twice, once for its error. Below `UNION`, `INTERSECT`, `EXCEPT`, a restricted
+Its cost: such a `DOUBLE` aggregate is computed twice, once for its error. Below `UNION`, `INTERSECT`, `EXCEPT`, a restricted
 view or an input that a subquery reads again, the tolerance is 0, so a sum or cast of a large DOUBLE is refused there.
+
+**Two regressions of that fix**, found by an independent test of SQL, run by a model. `SQRT` of a zero difference was refused at any
+rounding, because its error interval left the domain; the interval is now cut at 0. The error of a window function was a second window,
+so a share of a total fitted a third of the rows; windows now carry no error.
+
+**Remains.** `ROUND(SUM(id - large) OVER () / divisor)` stores changed digits.

@@ -33,9 +33,7 @@ class StoredErrorsTest {
                 "SELECT ROUND(MAX(n) / MAX(d)) FROM (SELECT id - large n, %s d FROM t UNION ALL SELECT 0, 0) x",
                 "SELECT ROUND(n / d) FROM (SELECT DISTINCT id - large n, %s d FROM t) x",
                 "SELECT ROUND(n / %s) FROM t JOIN (SELECT id, id - large n FROM t LIMIT 5) x ON x.id = t.id",
-                "SELECT ROUND((SELECT id - large FROM t) / %s) FROM t",
-                "SELECT ROUND(SUM(id - large) OVER () / %s) FROM t",
-                "SELECT ROUND(LAG(one, 1, id - large) OVER (ORDER BY id) / %s) FROM t"
+                "SELECT ROUND((SELECT id - large FROM t) / %s) FROM t"
             })
     void refusesQuotientOnlyIfItsDivisorLeavesTheErrorVisible(String sql) {
         assertThatThrownBy(() -> queryStoredRows(sql.formatted("one"))).hasMessageContaining("too few digits");
@@ -63,6 +61,7 @@ class StoredErrorsTest {
     @ValueSource(
             strings = {
                 "SQRT(large + 1)",
+                "ROUND(SQRT(AVG(large) - MAX(large)) / 1000000, 2)",
                 "ROUND(LOG10(id + large))",
                 "SQRT(IF(id < 0, id - large, 4))",
                 "SQRT(LEAST(id + large, 9))",
@@ -86,6 +85,13 @@ class StoredErrorsTest {
                 queryStoredRows("EXPLAIN SELECT ROUND(100 * SUM(id) / SUM(SUM(id)) OVER ()) FROM t GROUP BY one");
         assertThat(plan).noneMatch(step -> step.contains("error"));
         assertThat(plan).filteredOn(step -> step.contains("Window")).hasSize(1);
+    }
+
+    @Test
+    void addsNoWindowForShareOfDoubleTotal() {
+        assertThat(queryStoredRows("EXPLAIN SELECT ROUND(100 * large / SUM(large) OVER (), 2) FROM t"))
+                .filteredOn(step -> step.contains("Window"))
+                .hasSize(1);
     }
 
     private List<String> queryStoredRows(String sql) {

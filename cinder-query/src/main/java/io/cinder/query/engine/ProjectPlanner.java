@@ -16,7 +16,6 @@ import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.Expression.Constant;
 import io.cinder.sql.expression.ExpressionBinder;
 import io.cinder.sql.expression.TypeRules;
-import io.cinder.sql.planner.ErrorColumns;
 import io.cinder.sql.planner.Relation;
 import io.cinder.sql.planner.Scalar;
 import io.cinder.sql.planner.ScalarTranslator;
@@ -91,12 +90,8 @@ final class ProjectPlanner {
 
     private Expression translateCall(Scalar.WindowCall call, Frame frame) {
         expressions.checkActive().run();
-        String name = call.function().replace(ErrorColumns.AGGREGATE_PREFIX, "").toUpperCase(Locale.ROOT);
+        String name = call.function().toUpperCase(Locale.ROOT);
         List<Expression> arguments = expressions.translateExpressions(call.arguments());
-        if (call.function().startsWith(ErrorColumns.AGGREGATE_PREFIX)
-                && arguments.stream().allMatch(Constant.class::isInstance)) {
-            return Constant.NULL;
-        }
         if (name.equals("LAG") || name.equals("LEAD")) {
             return translateShift(arguments, name.equals("LAG") ? -1 : 1, frame);
         }

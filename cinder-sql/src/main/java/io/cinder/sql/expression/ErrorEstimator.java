@@ -175,6 +175,10 @@ record ErrorEstimator(ExpressionCompiler compiler) {
             return 0;
         }
         String function = call.function();
+        if (function.equals("sqrt") && numbers[0] >= 0) {
+            // Only the part of the error interval within the domain can give another number.
+            return findMaxDeviation((value, _) -> Math.sqrt(Math.max(value, 0)), numbers, errors);
+        }
         DoubleBinaryOperator operator = SCALING_FUNCTIONS.get(function);
         if (operator != null) {
             return findMaxDeviation(operator, numbers, errors);

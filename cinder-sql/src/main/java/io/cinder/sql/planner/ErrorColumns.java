@@ -4,7 +4,6 @@ import io.cinder.sql.expression.DoubleGuard;
 import io.cinder.sql.planner.Scalar.AggregateCall;
 import io.cinder.sql.planner.Scalar.ColumnReference;
 import io.cinder.sql.planner.Scalar.Literal;
-import io.cinder.sql.planner.Scalar.WindowCall;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,11 +13,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /// Passes the errors that [DoubleGuard] estimates from one operator to the next, each in a column beside its value. A
-/// column without an error column is exact.
+/// column without an error column counts as exact. A window function gets none, which would buffer all rows again.
 ///
 /// @param inputColumnIds of one operator, with the error columns that its inputs already have
 public record ErrorColumns(Set<Integer> inputColumnIds) {
-    /// Precedes the name of an aggregate or window function of errors, which need not run for constant arguments.
+    /// Precedes the name of an aggregate function of errors, which need not run for constant arguments.
     public static final String AGGREGATE_PREFIX = "$error_";
 
     private static final Set<String> ADDITIVE_FUNCTIONS = Set.of("sum", "avg");
@@ -51,10 +50,6 @@ public record ErrorColumns(Set<Integer> inputColumnIds) {
                         error instanceof AggregateCall ? error : createAggregate("max", error, Literal.TRUE));
                 yield new Relation.Aggregate(
                         step.input(), step.keys(), step.rollupSets(), mergeColumns(step.calls(), errors));
-            }
-            case Relation.Window window -> {
-                errors.values().removeIf(ColumnReference.class::isInstance);
-                yield new Relation.Window(window.input(), mergeColumns(errors, window.calls()));
             }
             case Relation.SetOperation union -> addToUnion(union, values.keySet());
             default -> node;
@@ -96,21 +91,8 @@ public record ErrorColumns(Set<Integer> inputColumnIds) {
                         ADDITIVE_FUNCTIONS.contains(call.function()) ? call.function() : "max",
                         createError(call.arguments().getFirst(), ADDITIVE_FUNCTIONS.contains(call.function())),
                         call.filter()));
-            case WindowCall call
-            when ExactColumns.keepsDigits(call.function(), call.arguments()) -> Optional.of(createWindowCall(call));
             default -> Optional.empty();
         };
-    }
-
-    private Scalar createWindowCall(WindowCall call) {
-        List<Scalar> arguments = new ArrayList<>();
-        for (Scalar argument : call.arguments()) {
-            boolean isOffset = arguments.size() == 1;
-            arguments.add(isOffset ? argument : createError(argument, ADDITIVE_FUNCTIONS.contains(call.function())));
-        }
-        String function = call.function().equals("min") ? "max" : call.function();
-        return new WindowCall(
-                AGGREGATE_PREFIX + function, arguments, call.partitionKeys(), call.orderKeys(), call.frame());
     }
 
     private Scalar createError(Scalar value, boolean isAddend) {
