@@ -23,3 +23,6 @@ of their rows, and no row in the load history.
 
 **Remains.** Before level 3, no log entry can commit two labels (`known_load_command.py interrupted_load`). The marker by which a file
 of one row refuses its prepended copy at another path still follows the rows, because it depends on whether that row was filtered.
+
+**Overlapping commands.** An independent test, run by a model, got `LABEL_CONFLICT` for an unchanged file that another machine committed
+between the lookups of its rows and of its markers. The command now reads the file's own labels again before it refuses.

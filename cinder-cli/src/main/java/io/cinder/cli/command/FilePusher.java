@@ -146,6 +146,11 @@ final class FilePusher {
                 }
                 committed.addAll(found.committedLabels());
             }
+            if (!committed.isEmpty() && findEarlierLoad(labelsByName, committed).isEmpty()) {
+                // Lookups are no snapshot: another machine may have committed this same file during them.
+                committed.addAll(findCommittedLabels(
+                        tableId, List.of(current.rowsLabel(), current.legacyLabel(), current.sourceLabel())));
+            }
             // A file without records repeats no other, and rows may be appended to it.
             boolean isEmpty = current.prefixLabels().isEmpty() && runLabels.isEmpty();
             String rowsLabel = findEarlierLoad(labelsByName, committed).orElse(null);
