@@ -23,3 +23,6 @@ and Kafka loads share; `InsertTest.roundsOnlyTheSecondsOfADoubleClock`.
 **Remains.** Doubles near 1.8e9 are 238 ns apart, so 42% of exact times in units of 100 ns are also printed doubles. Two senders
 then push the same bytes, and no server can tell them apart: that field is rounded. A load of many such times is noticed by its
 other rows. Expressions see a DECIMAL of Parquet like a number of JSON. `CAST(x AS DECIMAL(17,7))` declares a field exact.
+
+**Nanoseconds.** An independent test, run by a model, found that the field `1.8000000001428572e+18` is now rejected. As a number, it
+equals an exact count of 100 ns, so it stays rejected; `CAST(x AS DOUBLE) / 1e9` loads it.
