@@ -11,6 +11,9 @@
 | The copy replaced a recreated table | Only the original and its copies counted | So do the tables that lost the name between the snapshot and the copy's first use of it |
 | The original was renamed after the backup | Only the name in the backup counted | A swap with the original counts under either name |
 
+- **Failed attempt,** found by an independent test of this fix, run by a model. A swap under another name overwrote the copy's
+  origin, so the copy replaced nothing when it later took the name in the backup. A swap of two side copies did so too. Now the
+  origin never changes, the swap is recorded beside it, and a swap of two side copies is an ordinary one.
 - **Rejected,** by reasoning alone: to refuse every commit whose table lost its name to a restored one. After the restore of a
   database, all tables are restored ones, so each retry across a plain swap would fail.
 - **Open.** In each case, two runs send the same statements and need opposite answers. The commit is confirmed, and its rows are in
@@ -19,6 +22,13 @@
     two tables, of which one began as a copy, and a refusal would make the sink fail or load its batch twice.
   - Back up `draft`, rename it to `orders`, commit, rename it to `archived`, rename a copy of `draft` to `orders`, repeat the commit.
     One operator rolls back. Another rotates tables, and starts each from a template's backup.
+- **Open, and not attempted,** with the same symptom. The script has the first as an expected failure. In the first three, `draft`
+  was backed up and then renamed to `sales`.
+  - A copy is swapped with `sales`, and then a second copy. The first never had the name `draft`, so it counts as a side copy.
+  - A copy is swapped with `sales` and backed up, and a copy of that backup is swapped in. It does not inherit the replacement.
+  - `draft` is restored without an alias, and swapped with `sales`. Only a swap before a copy first has the name in the backup counts.
+  - A copy replaces a recreated table and is backed up, and a copy of that backup is swapped in. It does not inherit the replacement.
+  - A recreated table is in the recycle bin when the copy takes its name, and is then recovered under another name.
 - **Also fixed.** A backup included the empty partitions of uncommitted loads, which the copy then kept (PROMISE-25). It omits them.
 - **Cost.** A lookup of a restored commit reads one more record, which a one-phase commit with a successor now has too. While a copy
   has not taken its original's name, each rename visits all tables.

@@ -48,4 +48,14 @@ def check_rename_to_later_name(cluster):
     check_repeated_commit(client, "orders", ["ALTER TABLE orders SWAP WITH draft_copy"] if IS_CONTROL else renames)
 
 
-run_cases([check_third_swap, check_rename_to_later_name], lambda: create_cluster(1))
+def check_second_copy_of_renamed_table(cluster):
+    """Two copies are swapped in successively, under a name from after the backup. The control omits the first swap."""
+    client = create_table_and_copy(cluster, "staging")
+    client.execute_sql("ALTER TABLE staging RENAME invoices")
+    run_job(client, "RESTORE", "staging FROM staging ON (staging AS second_copy)")
+    if not IS_CONTROL:
+        client.execute_sql("ALTER TABLE invoices SWAP WITH staging_copy")
+    check_repeated_commit(client, "invoices", ["ALTER TABLE invoices SWAP WITH second_copy"])
+
+
+run_cases([check_third_swap, check_rename_to_later_name, check_second_copy_of_renamed_table], lambda: create_cluster(1))

@@ -22,13 +22,14 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Records which tables a restored copy has replaced, from feature level 3. Confined to the event loop.
 ///
 /// A copy replaces its original table, and the other copies of that table, by taking the name that the table had in the
 /// backup. While it has that name, it is the *successor* of their restored commits, and of those that they made before
 /// they lost the name. Clients resend these to the copy. When it first takes the name, it also replaces the tables that
-/// lost it since the snapshot. If it is swapped with its original before that, the original's name counts instead.
+/// lost it since the snapshot. If it is swapped with its original before that, it replaces it under that name too.
 ///
 /// Only the first replacement of a table by a copy counts. Later swaps of the two are ordinary ones, across which a
 /// retry must not load its batch again.
@@ -43,8 +44,17 @@ public final class TableReplacements {
 
     private record FormerName(DatabaseId databaseId, String name) {}
 
+    /// The first swap of a copy with its original `tableId`, by which the copy took the lower-case `name`.
+    private record Swap(TableId tableId, String name, long logIndex) {}
+
     /// @param minRenameIndex the first log index after the snapshot, or 0 once the copy has taken the name of `origin`
-    private record Copy(TableId id, Origin origin, List<Replacement> replacements, long minRenameIndex) {
+    /// @param swap null unless one preceded the copy's first use of that name
+    private record Copy(
+            TableId id,
+            Origin origin,
+            List<Replacement> replacements,
+            long minRenameIndex,
+            @Nullable Swap swap) {
         /// Returns 0 unless this copy has replaced the table.
         long getRenameIndex(TableId tableId) {
             return replacements.stream()
@@ -86,7 +96,8 @@ public final class TableReplacements {
             String name = source.backupName();
             if (name != null) {
                 var origin = new Origin(clusterId, source.id(), name.toLowerCase(Locale.ROOT));
-                putCopy(new Copy(tableIds.get(index), resolveOrigin(origin), List.of(), minRenameIndex));
+                putCopy(new Copy(
+                        tableIds.get(index), resolveOrigin(origin), List.of(), minRenameIndex, /* swap= */ null));
             }
         }
         for (Copy copy : List.copyOf(copies.values())) {
@@ -106,13 +117,21 @@ public final class TableReplacements {
         boolean isRestored = transactionId.value() < 0;
         String successorName =
                 isRestored ? findSuccessorName.apply(tableId, transactionId).orElse(null) : null;
-        return copies.values().stream()
+        Stream<Copy> underOriginName = copies.values().stream()
                 .filter(copy -> isRestored
                         ? hasSameOrigin(copy, table) || copy.origin().name().equals(successorName)
                         : commitIndex <= copy.getRenameIndex(tableId))
-                .filter(copy -> holdsName(copy, table))
-                .map(Copy::id)
-                .findFirst();
+                .filter(copy -> holdsName(copy, table, copy.origin().name()));
+        Stream<Copy> underSwapName = copies.values().stream().filter(copy -> {
+            Swap swap = copy.swap();
+            if (swap == null || !holdsName(copy, table, swap.name())) {
+                return false;
+            }
+            return swap.tableId().equals(tableId)
+                    ? isRestored || commitIndex <= swap.logIndex()
+                    : swap.name().equals(successorName);
+        });
+        return Stream.concat(underOriginName, underSwapName).map(Copy::id).findFirst();
     }
 
     /// Returns whether the restore of the table was submitted at feature level 3 or later.
@@ -130,7 +149,7 @@ public final class TableReplacements {
                     .distinct()
                     .flatMap(id -> catalog.findTable(id).stream())
                     .filter(table -> hasSameOrigin(copy, table)
-                            && holdsName(copy, table)
+                            && holdsName(copy, table, copy.origin().name())
                             && copy.getRenameIndex(table.getId()) == 0)
                     .map(table -> new Replacement(
                             table.getId(), getRenameIndex(table, copy.origin().name())))
@@ -142,7 +161,8 @@ public final class TableReplacements {
                         copy.origin(),
                         Stream.concat(copy.replacements().stream(), added.stream())
                                 .toList(),
-                        copy.minRenameIndex()));
+                        copy.minRenameIndex(),
+                        copy.swap()));
             }
         }
     }
@@ -166,21 +186,30 @@ public final class TableReplacements {
             TableDescriptor descriptor = catalog.getTable(copy.id()).getDescriptor();
             String name = descriptor.getName().toLowerCase(Locale.ROOT);
             List<TableState> formerHolders = tablesByFormerName.get(new FormerName(descriptor.databaseId(), name));
-            Origin origin = formerHolders.stream()
-                    .filter(table -> hasSameOrigin(copy, table) && getRenameIndex(table, name) == store.getLogIndex())
-                    .map(table -> resolveOrigin(new Origin(getClusterId(), table.getId(), name)))
-                    .findFirst()
-                    .orElse(copy.origin());
-            if (origin.name().equals(name)) {
+            if (copy.origin().name().equals(name)) {
                 List<Replacement> replacements = formerHolders.stream()
                         // The rename indexes of a copy may be those of another table or cluster.
                         .filter(table -> !isCopy(table.getId()))
                         .map(table -> new Replacement(table.getId(), getRenameIndex(table, name)))
                         .filter(replacement -> replacement.renameIndex() >= copy.minRenameIndex())
                         .toList();
-                putCopy(new Copy(copy.id(), origin, replacements, /* minRenameIndex= */ 0));
+                putCopy(new Copy(copy.id(), copy.origin(), replacements, /* minRenameIndex= */ 0, copy.swap()));
+            } else if (copy.swap() == null) {
+                formerHolders.stream()
+                        .filter(table -> isOriginal(copy, table) && getRenameIndex(table, name) == store.getLogIndex())
+                        .findFirst()
+                        .map(table -> new Swap(table.getId(), name, store.getLogIndex()))
+                        .ifPresent(swap -> putCopy(
+                                new Copy(copy.id(), copy.origin(), copy.replacements(), copy.minRenameIndex(), swap)));
             }
         }
+    }
+
+    /// Returns whether `table` is the original of `copy`, or a copy of that original that has had its name.
+    private boolean isOriginal(Copy copy, TableState table) {
+        Copy other = copies.get(table.getId());
+        boolean isSideCopy = other != null && other.origin().equals(copy.origin()) && other.minRenameIndex() > 0;
+        return hasSameOrigin(copy, table) && !isSideCopy;
     }
 
     private static long getRenameIndex(TableState table, String formerName) {
@@ -194,9 +223,8 @@ public final class TableReplacements {
                 .equals(copy.origin());
     }
 
-    /// Returns whether `copy` is another table in the database of `table`, and has the name of its origin.
-    private boolean holdsName(Copy copy, TableState table) {
-        String name = copy.origin().name();
+    /// Returns whether `copy` is another table in the database of `table`, and has `name`.
+    private boolean holdsName(Copy copy, TableState table, String name) {
         return !copy.id().equals(table.getId())
                 && catalog.findTable(copy.id())
                         .map(TableState::getDescriptor)

@@ -244,6 +244,34 @@ class RestoredCommitTest {
     }
 
     @Test
+    void replacesOriginalAfterSwapUnderAnotherName() {
+        runBackup("first");
+        long id = commitBatch(1);
+        runRestore("first", "items AS replaced");
+        executeSql("ALTER TABLE items RENAME offline", "ALTER TABLE offline SWAP WITH replaced");
+        assertCommitAbsent(id, 1);
+        executeSql("ALTER TABLE offline RENAME items");
+
+        assertCommitAbsent(id, 1);
+        commitBatch(1);
+        assertThat(client.readBatchIds()).containsExactly(1);
+    }
+
+    @Test
+    void replacesOriginalAfterOrdinarySwapOfTwoCopies() {
+        runBackup("first");
+        long id = commitBatch(1);
+        runRestore("first", "items AS first_copy");
+        runRestore("first", "items AS second_copy");
+        assertThat(pushBatch("first_copy", 2)).contains(SUCCESS);
+        executeSql("ALTER TABLE first_copy SWAP WITH second_copy");
+        assertThat(pushBatch("first_copy", 2)).contains(CONFLICT);
+        executeSql("ALTER TABLE items SWAP WITH second_copy");
+
+        assertCommitAbsent(id, 1);
+    }
+
+    @Test
     void replacesRecreatedTableButNotLaterSwapPartner() {
         runBackup("first");
         executeSql("DROP TABLE items", Batches.CREATE_TABLE);
