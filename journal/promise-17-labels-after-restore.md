@@ -19,3 +19,7 @@
 - **Cost.** A record for each restored table, and for each restored commit that is not known to have had one phase. A backup looks each
   label up in the history. A lookup of a committed label visits each restored table's record in memory.
 - **Test.** `RestoredCommitTest`.
+
+**Remains.** An independent test, run by a model, restored a table together with a copy that had one of its former names. The backup
+records that copy as the successor of the table's commits, so a commit that names the table is refused
+(`restored_copy_swaps.py check_copy_under_former_name`). No fix was attempted.

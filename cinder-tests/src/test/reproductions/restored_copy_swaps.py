@@ -58,4 +58,24 @@ def check_second_copy_of_renamed_table(cluster):
     check_repeated_commit(client, "invoices", ["ALTER TABLE invoices SWAP WITH second_copy"])
 
 
-run_cases([check_third_swap, check_rename_to_later_name, check_second_copy_of_renamed_table], lambda: create_cluster(1))
+def check_copy_under_former_name(cluster):
+    """A table is restored together with a copy that has one of its former names. The control gives that copy a new name."""
+    client = create_table_and_copy(cluster, "stock")
+    transaction_id = str(send_transaction_step(client, "begin", "stock", "stock").body["TxnId"])
+    send_transaction_step(client, "load", "stock", "stock", b"1\n", txn_id=transaction_id)
+    send_transaction_step(client, "commit", "stock", "stock", txn_id=transaction_id)
+    client.execute_sql("ALTER TABLE stock RENAME offline")
+    run_job(client, "BACKUP", "renamed TO stock ON (offline)")
+    client.execute_sql("ALTER TABLE offline RENAME stock")
+    copy = "audit" if IS_CONTROL else "offline"
+    run_job(client, "RESTORE", f"renamed FROM stock ON (offline AS {copy})")
+    run_job(client, "BACKUP", f"complete TO stock ON (stock, {copy})")
+    for table in ("stock", copy):
+        client.execute_sql(f"DROP TABLE {table} FORCE")
+    run_job(client, "RESTORE", "complete FROM stock")
+    status = send_transaction_step(client, "commit", "stock", "stock").body["Status"]
+    require(status == "OK", f"the repeated commit has Status={status}, with row_count={count_rows(client, 'stock')}")
+
+
+CASES = [check_third_swap, check_rename_to_later_name, check_second_copy_of_renamed_table, check_copy_under_former_name]
+run_cases(CASES, lambda: create_cluster(1))
