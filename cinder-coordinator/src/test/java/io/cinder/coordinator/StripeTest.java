@@ -73,6 +73,24 @@ class StripeTest {
         cluster.call(new SetTableProperties(cluster.createRequestId(), table.id(), Map.of(), 8));
     }
 
+    /// An expected failure of SEEN-6: the last partitions should be refused, because the limit is 2,000,000 replicas.
+    @Test
+    void knownBugAcceptsPartitionsBeyondLimitWhileReplicasArePending() {
+        var fixture = createFixture(9);
+        CoordinatorFixture cluster = fixture.cluster;
+        TableDescriptor table = fixture.createTable(1000, 1);
+        for (int key = 1; key <= 225; key++) {
+            fixture.addPartition(table, key);
+        }
+        cluster.call(new SetTableProperties(cluster.createRequestId(), table.id(), Map.of(), 8));
+
+        for (int key = 226; key <= 251; key++) {
+            fixture.addPartition(table, key);
+        }
+
+        assertThat(8 * 1000 * cluster.readTable(table).partitions().size()).isGreaterThan(2_000_000);
+    }
+
     @Test
     void addsNoStripeWithoutGrowth() {
         var fixture = createFixture(3);
