@@ -1,5 +1,8 @@
 package io.cinder.core.schema;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -67,6 +70,44 @@ public record TableSchema(
         return mergeRule == null ? MergeRule.APPEND : mergeRule;
     }
 
+    public boolean isKeyTable() {
+        return getMergeRule().kind() == MergeRule.Kind.REPLACE;
+    }
+
+    /// Throws unless this [is a key table][#isKeyTable].
+    public ReplaceColumns getReplaceColumns() {
+        return requireNonNull(getMergeRule().replaceColumns(), "The schema is not that of a key table");
+    }
+
+    /// Returns the first version of a key table whose key is the sort columns of this one. It appends the hidden
+    /// columns, and gives each bucket its own tablet.
+    public TableSchema toKeyTable(@Nullable Integer sequenceColumnId) {
+        int firstId = columns.stream().mapToInt(Column::id).max().orElse(-1) + 1;
+        var allColumns = new ArrayList<>(columns);
+        allColumns.add(new Column(firstId, ReplaceColumns.DELETE_FLAG_NAME, DataType.BOOLEAN, false, "false"));
+        allColumns.add(new Column(firstId + 1, ReplaceColumns.POSITION_NAME, DataType.BIGINT, false, "0"));
+        return new TableSchema(
+                version,
+                allColumns,
+                sortColumnIds,
+                hashColumnIds,
+                bucketCount,
+                partitioning,
+                /* hasSharedTablets= */ false,
+                MergeRule.replace(new ReplaceColumns(sequenceColumnId, firstId, firstId + 1)));
+    }
+
+    /// Returns the columns that statements and loads can name: all but the hidden ones of a key table.
+    public List<Column> getVisibleColumns() {
+        if (!isKeyTable()) {
+            return columns;
+        }
+        ReplaceColumns replaceColumns = getReplaceColumns();
+        return columns.stream()
+                .filter(column -> !replaceColumns.isHidden(column.id()))
+                .toList();
+    }
+
     /// Returns the same version with each column replaced by the result of `mapper`.
     public TableSchema mapColumns(UnaryOperator<Column> mapper) {
         return new TableSchema(
@@ -94,9 +135,9 @@ public record TableSchema(
         throw new IllegalArgumentException("Unknown columnId=" + columnId);
     }
 
-    /// Finds a column by name, ignoring letter case.
+    /// Finds a visible column by name, ignoring letter case.
     public Optional<Column> findColumn(String name) {
-        return columns.stream()
+        return getVisibleColumns().stream()
                 .filter(column -> column.name().equalsIgnoreCase(name))
                 .findFirst();
     }

@@ -21,6 +21,9 @@ public enum Feature {
     /// The table property of `ColumnOrder`, and the options of jobs that `JobOptions` lists.
     INPUT_CONTRACTS(FeatureLevel.LEVEL_4, "This input option"),
 
+    /// Schemas with `MergeRule.Kind.REPLACE`, their segments, and the options that load changes by key.
+    KEY_TABLES(FeatureLevel.LEVEL_4, "A PRIMARY KEY or UNIQUE KEY table"),
+
     /// View definitions, the coverage of their partitions, deltas in commits, repairs, scans of some versions, and
     /// segments of format version 3.
     MATERIALIZED_VIEWS(FeatureLevel.LEVEL_4, "A materialized view"),

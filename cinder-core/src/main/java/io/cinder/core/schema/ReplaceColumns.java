@@ -1,0 +1,21 @@
+package io.cinder.core.schema;
+
+import org.jspecify.annotations.Nullable;
+
+/// The columns that rank the rows of one key in a table with [MergeRule.Kind#REPLACE].
+///
+/// The delete flag and the position are stored like any other column, and no statement or load can name them.
+///
+/// @param sequenceColumnId a visible column outside the key, of [PhysicalType#LONG]; null if the table has none
+/// @param deleteFlagColumnId a hidden `BOOLEAN NOT NULL`, which is true for a tombstone. The values of a tombstone
+///     outside its key and sequence are valid for their columns, and have no meaning.
+/// @param positionColumnId a hidden `BIGINT NOT NULL`, which is not negative and increases with the input order of one
+///     load. It need not be consecutive.
+public record ReplaceColumns(@Nullable Integer sequenceColumnId, int deleteFlagColumnId, int positionColumnId) {
+    public static final String DELETE_FLAG_NAME = "__cinder_delete_flag";
+    public static final String POSITION_NAME = "__cinder_position";
+
+    public boolean isHidden(int columnId) {
+        return columnId == deleteFlagColumnId || columnId == positionColumnId;
+    }
+}
