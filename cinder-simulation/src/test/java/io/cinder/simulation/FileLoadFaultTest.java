@@ -542,7 +542,7 @@ class FileLoadFaultTest {
         var spec = new FileLoadSpec(
                 plan.inputOptions(), Map.of(), 0, Math.ceilDiv(contents.length(), splitCount), overwrite);
         new SubmitFileLoad(cluster.createRequestId(), begin, spec, plan.files(), plan.fingerprint())
-                .createCommands(featureLevel)
+                .createCommands(featureLevel, /* keepsFileOrder= */ false)
                 .forEach(this::call);
     }
 

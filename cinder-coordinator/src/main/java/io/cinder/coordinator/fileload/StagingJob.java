@@ -29,7 +29,8 @@ final class StagingJob extends FileLoadJob {
     StagingJob(Definition definition, StoredMap<StoredSplit> storedSplits) {
         super(definition, new SplitTracker());
         this.storedSplits = storedSplits;
-        splits = FileSplit.planSplits(definition.request().files(), getSpec().splitBytes());
+        splits =
+                FileSplit.planSplits(definition.request().files(), getSpec().splitBytes(), /* keepsFileOrder= */ false);
         splits.forEach(getSplits()::addSplit);
         results = new SplitLoaded[splits.size()];
     }

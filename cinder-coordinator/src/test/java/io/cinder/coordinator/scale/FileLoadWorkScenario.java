@@ -147,7 +147,7 @@ public final class FileLoadWorkScenario implements Callable<List<String>> {
                 LoadSource.FILE_LOAD);
         var spec = new FileLoadSpec(List.of(Map.of()), Map.of(), 0, splitBytes, null);
         new SubmitFileLoad(requestId, begin, spec, files, Fingerprint.NONE)
-                .createCommands(FeatureLevel.SUPPORTED)
+                .createCommands(FeatureLevel.SUPPORTED, /* keepsFileOrder= */ false)
                 .forEach(cluster::call);
         return table;
     }

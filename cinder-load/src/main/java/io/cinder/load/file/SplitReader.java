@@ -15,6 +15,7 @@ import io.cinder.load.pipeline.EncodedChunk;
 import io.cinder.load.pipeline.ParquetChunks;
 import io.cinder.load.pipeline.ParquetScratch;
 import io.cinder.load.pipeline.RowEncoder;
+import io.cinder.load.pipeline.RowPositions;
 import io.cinder.load.pipeline.TaskWorkspace;
 import io.cinder.protocol.fileload.FileSplit;
 import io.cinder.protocol.fileload.FileTask;
@@ -161,10 +162,13 @@ final class SplitReader implements AutoCloseable {
 
     private ChunkSequence openFile(InputFile file) throws IOException {
         RowEncoder encoder = FileOptions.createEncoder(
-                task.spec().inputOptions().get(file.optionsIndex()),
-                task.table(),
-                file.source().uri(),
-                task.submitTime());
+                        task.spec().inputOptions().get(file.optionsIndex()),
+                        task.table(),
+                        file.source().uri(),
+                        task.submitTime())
+                .advancePosition(RowPositions.getFirstPosition(
+                                task.attempt() == null ? 0 : task.attempt().splitIndex())
+                        + counters.loadedRowCount());
         var input = new SourceInput(source, file.source());
         FileSplit split = task.split();
         lineCount = 0;

@@ -26,13 +26,13 @@ final class TextChunks implements ChunkSequence, AutoCloseable {
 
     private static final int PADDING_BYTES = InputChunk.PADDING_BYTES;
 
-    private final RowEncoder encoder;
     private final RandomAccessInput file;
     private final long fileBytes;
     private final @Nullable SplittableInput splittable;
     private final RecordSplitter splitter;
     private final ChunkReader chunkReader;
     private final long startOffset;
+    private RowEncoder encoder;
     private byte[] buffer = new byte[0];
     /// Follows the quoting up to the end of the byte range; null once `endOffset` is a record boundary.
     private @Nullable RangeScanner scanner;
@@ -92,7 +92,9 @@ final class TextChunks implements ChunkSequence, AutoCloseable {
         ChunkReader.Step step = chunkReader.readChunk(input, position == endOffset, splitter, workspace);
         hasMoreOutput = step.hasMoreOutput();
         ended = step.isLast();
-        return step.chunk() == null ? EncodedChunk.EMPTY : encoder.encodeChunk(step.chunk(), workspace);
+        EncodedChunk chunk = step.chunk() == null ? EncodedChunk.EMPTY : encoder.encodeChunk(step.chunk(), workspace);
+        encoder = encoder.advancePosition(chunk.countRows().loadedRowCount());
+        return chunk;
     }
 
     @Override

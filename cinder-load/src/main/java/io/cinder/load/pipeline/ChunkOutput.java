@@ -1,6 +1,7 @@
 package io.cinder.load.pipeline;
 
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -28,12 +29,15 @@ public final class ChunkOutput {
     private final List<ViewAggregator> views;
     private final TaskWorkspace workspace;
     private List<EncodedSegment> segments = new ArrayList<>();
+    private long nextPosition;
     private long sizeBytes;
     private long lastBatchBytes;
     private long mergedBytes;
     private boolean limitsExpansion;
 
-    public ChunkOutput(TableSchema schema, List<ViewAggregator> views, TaskWorkspace workspace) {
+    /// @param firstPosition in a key table, that of the first row; the others follow in the order of their arrival
+    public ChunkOutput(TableSchema schema, List<ViewAggregator> views, long firstPosition, TaskWorkspace workspace) {
+        this.nextPosition = firstPosition;
         this.views = views;
         this.schema = schema;
         this.workspace = workspace;
@@ -49,6 +53,9 @@ public final class ChunkOutput {
     public void encodeBatch(ColumnBatch batch) {
         if (batch.getRowCount() == 0) {
             return;
+        }
+        if (schema.isKeyTable()) {
+            writePositions(batch);
         }
         List<EncodedSegment> added =
                 workspace.encoder.encodeBatch(schema, batch, stringBytes -> reserveMemory(batch, stringBytes));
@@ -82,6 +89,14 @@ public final class ChunkOutput {
 
     public List<EncodedSegment> getSegments() {
         return segments;
+    }
+
+    private void writePositions(ColumnBatch batch) {
+        int columnIndex = schema.getColumnIndex(schema.getReplaceColumns().positionColumnId());
+        long[] positions = ((LongVector) batch.getVector(columnIndex)).getValues();
+        for (int row = 0; row < batch.getRowCount(); row++) {
+            positions[row] = nextPosition++;
+        }
     }
 
     /// A view whose expressions fail for these rows gets no delta, and so a gap instead of failing the load.

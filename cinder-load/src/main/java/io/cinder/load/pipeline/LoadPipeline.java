@@ -144,16 +144,24 @@ public final class LoadPipeline {
 
     /// Parses the input as rows of `table`, with the deltas of `views`. If the options do not fit the table, it throws
     /// or fails the result.
+    ///
+    /// @param firstPosition from [RowPositions]
     public void startParsing(
             TableDefinition table,
             List<ViewAggregator> views,
             Instant currentTime,
+            long firstPosition,
             RowCounters counters,
             SegmentSink sink) {
         var segments = new SegmentBuffer(
                 context, table.schema(), ticket, account, sink, this::processPendingWork, this::cancel);
         Supplier<Target> createTarget = () -> new Target(
-                context.encoders().getEncoder(options, table, currentTime).withViews(views), counters, segments);
+                context.encoders()
+                        .getEncoder(options, table, currentTime)
+                        .withViews(views)
+                        .advancePosition(firstPosition),
+                counters,
+                segments);
         if (options.hasExpressions()) {
             // Planning an expression takes too long for the event loop.
             Futures.addCallback(

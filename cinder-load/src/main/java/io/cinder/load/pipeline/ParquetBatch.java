@@ -9,14 +9,12 @@ import io.cinder.load.transform.RowTransformer;
 import io.cinder.sql.expression.Vectors;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Function;
 
 /// One batch of a row group, encoded in as many chunks as its segments need. One thread uses it at a time.
 ///
 /// A batch holds a repeated string once, but each tablet gets a copy. So its segments can be far larger.
 final class ParquetBatch {
     private final RowMapping mapping;
-    private final Function<TaskWorkspace, ChunkOutput> openOutput;
     private final RowGroupReader rowGroup;
     private final ScratchSpace scratch;
     private final ColumnBatch rows;
@@ -27,15 +25,9 @@ final class ParquetBatch {
     private long retainedBytes;
 
     /// Reads the next rows of `rowGroup`. The first call of [#encodeChunk] must have the same `workspace`.
-    ParquetBatch(
-            RowMapping mapping,
-            Function<TaskWorkspace, ChunkOutput> openOutput,
-            RowGroupReader rowGroup,
-            ScratchSpace scratch,
-            TaskWorkspace workspace)
+    ParquetBatch(RowMapping mapping, RowGroupReader rowGroup, ScratchSpace scratch, TaskWorkspace workspace)
             throws IOException {
         this.mapping = mapping;
-        this.openOutput = openOutput;
         this.rowGroup = rowGroup;
         this.scratch = scratch;
         rows = workspace.getBatch(mapping.getInputPlan());
@@ -56,12 +48,12 @@ final class ParquetBatch {
         return startRow < rows.getRowCount();
     }
 
-    EncodedChunk encodeChunk(TaskWorkspace workspace) {
+    EncodedChunk encodeChunk(RowEncoder encoder, TaskWorkspace workspace) {
         boolean isFirst = startRow == 0;
         while (true) {
             int rowCount = Math.min(sliceRowCount, rows.getRowCount() - startRow);
             RowTransformer transformer = createTransformer(mapping, workspace);
-            ChunkOutput output = openOutput.apply(workspace);
+            ChunkOutput output = encoder.openOutput(workspace);
             if (rowCount > 1) {
                 output.limitExpansion();
             }

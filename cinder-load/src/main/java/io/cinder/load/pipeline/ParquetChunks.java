@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 /// The row groups are spread evenly over the file's size, whatever their real offsets. So ranges that cover the
 /// file get each row group once, and can be chosen without reading the footer.
 public final class ParquetChunks implements ChunkSequence {
-    private final RowEncoder encoder;
     private final ParquetReader file;
     private final ParquetScratch scratch;
     private final long footerBytes;
     private final int endRowGroupIndex;
+    private RowEncoder encoder;
     private int rowGroupIndex;
     private @Nullable RowGroupReader rowGroup;
     private @Nullable ParquetBatch batch;
@@ -47,7 +47,8 @@ public final class ParquetChunks implements ChunkSequence {
         if (batch == null && reader.hasRemaining()) {
             batch = encoder.readBatch(reader, scratch, workspace);
         }
-        EncodedChunk chunk = batch != null ? batch.encodeChunk(workspace) : EncodedChunk.EMPTY;
+        EncodedChunk chunk = batch != null ? batch.encodeChunk(encoder, workspace) : EncodedChunk.EMPTY;
+        encoder = encoder.advancePosition(chunk.countRows().loadedRowCount());
         batch = batch != null && batch.hasRemaining() ? batch : null;
         rowGroup = batch != null || reader.hasRemaining() ? reader : null;
         if (rowGroup == null) {

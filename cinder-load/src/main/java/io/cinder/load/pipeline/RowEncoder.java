@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowEncoder {
     private final RowMapping mapping;
     private final List<ViewAggregator> views;
+    private final long firstPosition;
 
     /// Throws if `options` do not fit `table`. See [RowMapping#create] for its cost.
     ///
@@ -40,20 +41,29 @@ public final class RowEncoder {
                 (name, value) -> extraColumns.add(new Column(0, name, DataType.STRING, value == null, value)));
         mapping = RowMapping.create(options, table, extraColumns, currentTime).checkRounding();
         views = List.of();
+        firstPosition = 0;
     }
 
-    private RowEncoder(RowMapping mapping, List<ViewAggregator> views) {
+    private RowEncoder(RowMapping mapping, List<ViewAggregator> views, long firstPosition) {
+        this.firstPosition = firstPosition;
         this.mapping = mapping;
         this.views = views;
     }
 
     /// Returns an encoder whose segments carry the deltas of `newViews`.
     RowEncoder withViews(List<ViewAggregator> newViews) {
-        return new RowEncoder(mapping, newViews);
+        return new RowEncoder(mapping, newViews, firstPosition);
     }
 
-    private ChunkOutput openOutput(TaskWorkspace workspace) {
-        return new ChunkOutput(mapping.getSchema(), views, workspace);
+    /// Returns an encoder for the rows after `rowCount` others, of which there may be fewer. In a key table, the rows
+    /// of
+    /// a chunk take consecutive positions from that of its encoder.
+    public RowEncoder advancePosition(long rowCount) {
+        return new RowEncoder(mapping, views, firstPosition + rowCount);
+    }
+
+    ChunkOutput openOutput(TaskWorkspace workspace) {
+        return new ChunkOutput(mapping.getSchema(), views, firstPosition, workspace);
     }
 
     public InputPlan getPlan() {
@@ -88,7 +98,7 @@ public final class RowEncoder {
 
     /// Reads the next rows of `rowGroup`.
     ParquetBatch readBatch(RowGroupReader rowGroup, ScratchSpace scratch, TaskWorkspace workspace) throws IOException {
-        return new ParquetBatch(mapping, this::openOutput, rowGroup, scratch, workspace);
+        return new ParquetBatch(mapping, rowGroup, scratch, workspace);
     }
 
     EncodedChunk encodeFrames(List<ByteBuffer> frames, TaskWorkspace workspace) {

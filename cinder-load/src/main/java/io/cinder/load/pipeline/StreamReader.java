@@ -45,6 +45,10 @@ final class StreamReader implements Closeable {
     private final ChunkReader chunkReader;
     private long inputBytes;
     private long rowDigest;
+
+    /// The size of the chunks so far, which is at least their row count.
+    private long chunkedBytes;
+
     private @Nullable RecordSplitter splitter;
     private @Nullable SpoolFile spool;
     private @Nullable ParquetScratch scratch;
@@ -122,8 +126,12 @@ final class StreamReader implements Closeable {
             }
         }
         InputChunk chunk = step.chunk();
+        long precedingBytes = chunkedBytes;
+        chunkedBytes += chunk == null ? 0 : chunk.end() - chunk.start();
         return new Step(
-                encoder == null || chunk == null ? null : new TextEncoding(encoder, chunk),
+                encoder == null || chunk == null
+                        ? null
+                        : new TextEncoding(encoder.advancePosition(precedingBytes), chunk),
                 step.isLast(),
                 step.hasMoreOutput(),
                 step.retainedBytes());
@@ -135,6 +143,7 @@ final class StreamReader implements Closeable {
 
     private Step readFrames(InputPart part, @Nullable RowEncoder encoder) {
         List<ByteBuffer> frames = part.getBuffers();
+        long precedingBytes = inputBytes;
         for (ByteBuffer frame : frames) {
             inputBytes += frame.remaining();
             rowDigest += BatchFrame.getRowDigest(frame);
@@ -144,7 +153,12 @@ final class StreamReader implements Closeable {
             hasher.addPayload(Longs.toByteArray(rowDigest), 0, Long.BYTES);
         }
         return new Step(
-                encoder == null ? null : workspace -> encoder.encodeFrames(frames, workspace), part.isLast(), false, 0);
+                encoder == null
+                        ? null
+                        : workspace -> encoder.advancePosition(precedingBytes).encodeFrames(frames, workspace),
+                part.isLast(),
+                false,
+                0);
     }
 
     private Step readParquetChunk(ParquetChunks chunks, TaskWorkspace workspace) throws IOException {

@@ -117,6 +117,7 @@ final class OnePhasePush extends Push {
         parseInput(
                 // An overwrite fills new partitions, whose views are built after its commit.
                 request.overwrite() == null ? ViewAggregator.createAggregators(transaction.getTable()) : List.of(),
+                /* partIndex= */ 0,
                 (segments, isLast) -> writeUnlessAborted(transaction, segments, isLast));
     }
 

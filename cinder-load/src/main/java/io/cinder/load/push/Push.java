@@ -12,6 +12,7 @@ import io.cinder.load.pipeline.FingerprintHasher;
 import io.cinder.load.pipeline.InputQueue;
 import io.cinder.load.pipeline.LoadPipeline;
 import io.cinder.load.pipeline.RowCounters;
+import io.cinder.load.pipeline.RowPositions;
 import io.cinder.load.pipeline.SegmentSink;
 import io.cinder.load.transaction.LoadTransaction;
 import io.cinder.load.transform.RowMapping;
@@ -121,7 +122,8 @@ abstract sealed class Push permits OnePhasePush, SessionPush, TwoPhasePush {
                 overwrite == null ? "append" : overwrite.scope().name() + new TreeSet<>(overwrite.partitionKeys()));
     }
 
-    final void parseInput(List<ViewAggregator> views, SegmentSink sink) {
+    /// @param partIndex increases with each write of the transaction; see [RowPositions]
+    final void parseInput(List<ViewAggregator> views, long partIndex, SegmentSink sink) {
         enterPhase(Phase.WRITE);
         CinderException rowError = body.getRowError();
         if (rowError != null) {
@@ -132,7 +134,12 @@ abstract sealed class Push permits OnePhasePush, SessionPush, TwoPhasePush {
             TableDefinition table = getTable(requireNonNull(transaction)).definition();
             RowMapping.checkColumnOrder(request.options().input(), table);
             pipeline.startParsing(
-                    table, views, loader.node().environment().wallClock().instant(), counters, sink);
+                    table,
+                    views,
+                    loader.node().environment().wallClock().instant(),
+                    RowPositions.getFirstPosition(partIndex),
+                    counters,
+                    sink);
         } catch (CinderException failure) {
             failPush(failure);
         }

@@ -44,7 +44,10 @@ final class SessionPush extends Push {
         if (transaction == null) {
             hashInput();
         } else if (adoptTransaction(transaction)) {
-            parseInput(List.of(), (segments, isLast) -> holdOrWrite(transaction, segments, isLast));
+            parseInput(
+                    List.of(),
+                    session.getInsertCount(),
+                    (segments, isLast) -> holdOrWrite(transaction, segments, isLast));
         }
     }
 

@@ -63,6 +63,7 @@ public final class SessionTransaction {
     private Fingerprint fingerprint = Fingerprint.NONE;
     private LoadCounters counters = LoadCounters.ZERO;
     private int smallSegmentCount;
+    private long insertCount;
 
     SessionTransaction(Loader loader, PushMetrics metrics, LoadMemory.Account bufferAccount, Settings settings) {
         this.loader = loader;
@@ -165,10 +166,16 @@ public final class SessionTransaction {
     CompletableFuture<?> addRows(
             TableDescriptor table, List<EncodedSegment> segments, Fingerprint statement, LoadCounters addedCounters) {
         lastPush = null;
+        insertCount++;
         addFingerprint(table, statement);
         counters = counters.plus(addedCounters);
         return abortOnFailure(() ->
                 !segments.isEmpty() && buffer.addSegments(table, segments) ? flushBuffer() : CompletableFuture.allOf());
+    }
+
+    /// Returns the number of calls of [#addRows].
+    long getInsertCount() {
+        return insertCount;
     }
 
     /// Records a `DELETE`, which must be the first write to its table.

@@ -97,7 +97,7 @@ final class TwoPhasePush extends Push {
                 startedWrite -> {
                     if (adoptTransaction(startedWrite.transaction())) {
                         write = startedWrite;
-                        parseInput(List.of(), this::writeSegments);
+                        parseInput(List.of(), startedWrite.earlierState().writeCount(), this::writeSegments);
                     }
                 },
                 this::failPush);

@@ -123,7 +123,7 @@ public final class EventEncoder {
                 }
             });
             workspace.attachTransformer(transformer);
-            var output = new ChunkOutput(mapping.getSchema(), views, workspace);
+            var output = new ChunkOutput(mapping.getSchema(), views, /* firstPosition= */ 0, workspace);
             ParseResult result = transformer.mergeResult(encodeRows(batch, mapping, transformer, output));
             List<EncodedSegment> segments = output.getSegments();
             if (tolerance.allowsSkipping() && result.fatalError() != null) {

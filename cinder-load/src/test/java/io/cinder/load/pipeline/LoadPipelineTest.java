@@ -92,7 +92,7 @@ class LoadPipelineTest {
             pipeline = pipelines.createPipeline(
                     flowKey, upload.getQueue(), InputOptions.parse(options, InputDialect.NATIVE));
             result = pipeline.start(
-                    () -> pipeline.startParsing(table, List.of(), Instant.EPOCH, counters, (written, isLast) -> {
+                    () -> pipeline.startParsing(table, List.of(), Instant.EPOCH, 0, counters, (written, isLast) -> {
                         segments.addAll(written);
                         lastFlags.add(isLast);
                         return sinkReadiness;

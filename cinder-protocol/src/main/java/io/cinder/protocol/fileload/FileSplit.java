@@ -16,13 +16,20 @@ public record FileSplit(List<InputFile> files, long startOffset, long endOffset)
     private static final int MAX_FILE_COUNT = 256;
 
     /// The coordinator stores results by split index, so the plan for given arguments must never change.
-    public static List<FileSplit> planSplits(List<InputFile> files, long splitBytes) {
+    ///
+    /// @param keepsFileOrder whether the indexes of the splits must follow the order of `files`, as for a key table
+    public static List<FileSplit> planSplits(List<InputFile> files, long splitBytes, boolean keepsFileOrder) {
         List<FileSplit> splits = new ArrayList<>();
         List<InputFile> group = new ArrayList<>();
         long groupBytes = 0;
         for (InputFile file : files) {
             long sizeBytes = file.source().sizeBytes();
             if (file.isSplittable() && sizeBytes > splitBytes) {
+                if (keepsFileOrder && !group.isEmpty()) {
+                    splits.add(new FileSplit(group, 0, END_OF_FILE));
+                    group = new ArrayList<>();
+                    groupBytes = 0;
+                }
                 long rangeBytes = Math.ceilDiv(sizeBytes, Math.ceilDiv(sizeBytes, splitBytes));
                 for (long start = 0; start < sizeBytes; start += rangeBytes) {
                     splits.add(new FileSplit(

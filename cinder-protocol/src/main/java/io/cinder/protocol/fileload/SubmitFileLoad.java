@@ -47,7 +47,9 @@ public record SubmitFileLoad(
     }
 
     /// Returns the commands that submit this job to a cluster at `featureLevel`, in their order.
-    public List<Command<Empty>> createCommands(int featureLevel) {
+    ///
+    /// @param keepsFileOrder see [FileSplit#planSplits]
+    public List<Command<Empty>> createCommands(int featureLevel, boolean keepsFileOrder) {
         if (!Feature.FILE_LOAD_TASKS.isEnabled(featureLevel)) {
             if (files.size() > MAX_INLINE_FILE_COUNT) {
                 throw new CinderException(
@@ -58,7 +60,7 @@ public record SubmitFileLoad(
             return List.of(this);
         }
         checkSplitCount(countRanges(), MAX_SPLIT_COUNT);
-        List<FileSplit> splits = FileSplit.planSplits(files, spec.splitBytes());
+        List<FileSplit> splits = FileSplit.planSplits(files, spec.splitBytes(), keepsFileOrder);
         checkSplitCount(splits.size(), MAX_SPLIT_COUNT);
         List<Command<Empty>> commands = new ArrayList<>(AddFileSplits.createPages(requestId, splits));
         commands.add(new SubmitFileLoad(

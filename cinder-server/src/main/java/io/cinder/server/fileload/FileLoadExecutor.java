@@ -152,15 +152,20 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                         files,
                         plan.computeVersion2Fingerprint(),
                         plan.fingerprint(),
-                        null));
+                        null),
+                table);
         context.getSession().getTransaction().recordImmediateChange();
         return original == null ? StatementResult.DONE : StatementResult.ofDuplicate(label, original);
     }
 
     /// A conflict opens no transaction, so the history does not show it.
-    private void sendSubmission(StatementContext context, SubmitFileLoad submission) {
+    private void sendSubmission(StatementContext context, SubmitFileLoad submission, TableDescriptor table) {
         try {
-            submission.createCommands(context.readCatalog().featureLevel()).forEach(context::callCoordinator);
+            submission
+                    .createCommands(
+                            context.readCatalog().featureLevel(),
+                            table.getSchema().isKeyTable())
+                    .forEach(context::callCoordinator);
         } catch (CinderException failure) {
             if (failure.getCode() == ErrorCode.LABEL_CONFLICT) {
                 labelConflicts.inc();

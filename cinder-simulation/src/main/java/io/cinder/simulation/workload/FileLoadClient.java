@@ -163,7 +163,7 @@ final class FileLoadClient {
             // Some jobs are like those that a cluster has accepted before its upgrade was finalized.
             int featureLevel = random.nextInt(5) == 0 ? FeatureLevel.LEVEL_3 : FeatureLevel.SUPPORTED;
             CompletableFuture<?> submitted = CompletableFuture.allOf();
-            for (Command<Empty> command : submission.createCommands(featureLevel)) {
+            for (Command<Empty> command : submission.createCommands(featureLevel, /* keepsFileOrder= */ false)) {
                 submitted = submitted.thenCompose(_ -> cluster.callLeader(command));
             }
             Futures.addCallback(submitted, cluster.getClientScheduler(), _ -> pollStatus(), this::handleFailure);
