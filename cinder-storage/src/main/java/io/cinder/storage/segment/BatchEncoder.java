@@ -40,7 +40,7 @@ public final class BatchEncoder {
         // The tablet leads the key, so one sort both groups and orders the rows.
         List<KeyField> leadingFields = hasOneGroup ? List.of() : List.of(KeyField.Offset.ofSigned(groups, rowCount));
         SortedBatch sorted = sorter.sortRows(schema, batch, leadingFields, rowOrder, rowCount, _ -> false);
-        List<List<RowGroup>> tablets = splitByTablet(sorted);
+        List<List<RowGroup>> tablets = RowGroup.splitGroups(sorted, rowCount, row -> hasOneGroup ? 0 : groups[row]);
         List<RowGroup> allRowGroups = new ArrayList<>(tablets.size());
         tablets.forEach(allRowGroups::addAll);
         onStringBytes.accept(StringCopies.sumBytes(sorted, allRowGroups));
@@ -71,33 +71,6 @@ public final class BatchEncoder {
 
     private long getGroup(int position) {
         return hasOneGroup ? 0 : groups[rowOrder[position]];
-    }
-
-    private List<List<RowGroup>> splitByTablet(SortedBatch sorted) {
-        int rowCount = sorted.batch().getRowCount();
-
-        List<List<RowGroup>> tablets = new ArrayList<>();
-        int start = 0;
-        while (start < rowCount) {
-            int end = findTabletEnd(start, rowCount);
-            tablets.add(RowGroup.splitRows(sorted, start, end));
-            start = end;
-        }
-        return tablets;
-    }
-
-    private int findTabletEnd(int start, int rowCount) {
-        int low = start + 1;
-        int high = rowCount;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (getGroup(middle) == getGroup(start)) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
     }
 
     private EncodedSegment assembleSegment(

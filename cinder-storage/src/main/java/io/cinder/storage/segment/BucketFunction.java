@@ -37,6 +37,12 @@ public final class BucketFunction {
         return (int) Math.unsignedMultiplyHigh(hash, count);
     }
 
+    /// Returns the bucket of `hash` after a rewrite. It is independent of [#scaleHash], so that the keys of one bucket
+    /// still spread over the words of a [HashKeyIndex].
+    public static int computeRewriteBucket(long hash, int bucketCount) {
+        return scaleHash(absorbWord(hash, 0), bucketCount);
+    }
+
     static void computeHashes(TableSchema schema, ColumnBatch batch, long[] hashes) {
         Arrays.fill(hashes, 0, batch.getRowCount(), 0);
         for (int columnId : schema.hashColumnIds()) {

@@ -3,7 +3,6 @@ package io.cinder.storage.segment;
 import com.google.common.math.IntMath;
 import io.cinder.core.schema.TableSchema;
 import java.math.RoundingMode;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -12,22 +11,17 @@ final class HashIndexWriter {
     /// The word that adjacent pages repeat then adds 3%.
     private static final int WORDS_PER_PAGE_AND_ROW_GROUP = 32;
 
-    private final List<long[]> filters = new ArrayList<>();
     private long[] hashesByRow = new long[0];
     private long[] rowGroupHashes = new long[0];
     private long[] seenPrefixes = new long[0];
-
-    void startSegment() {
-        filters.clear();
-    }
 
     void hashRows(TableSchema schema, SortedBatch sorted) {
         hashesByRow = ScratchArrays.ensureLength(hashesByRow, sorted.batch().getRowCount());
         BucketFunction.computeHashes(schema, sorted.batch(), hashesByRow);
     }
 
-    /// Adds a row group of the batch of the last [#hashRows].
-    void addRowGroup(int bucketCount, SortedBatch sorted, RowGroup rowGroup) {
+    /// Returns the filter of a row group of the batch of the last [#hashRows].
+    long[] createFilter(int bucketCount, SortedBatch sorted, RowGroup rowGroup) {
         int hashCount = collectHashes(sorted, rowGroup);
         int keyCount = estimateKeyCount(hashCount, rowGroup.to() - rowGroup.from());
         // Each two bits about halve the false positives, so a lookup reads about 1 / bucketCount of the rows.
@@ -37,11 +31,11 @@ final class HashIndexWriter {
             long hash = rowGroupHashes[index];
             filter[BucketFunction.scaleHash(hash, filter.length)] |= HashKeyIndex.selectBits(hash);
         }
-        filters.add(filter);
+        return filter;
     }
 
     /// Writes the pages, and returns the index that describes them.
-    HashKeyIndex writePages(List<Integer> columnIds, ByteWriter output) {
+    static HashKeyIndex writePages(List<Integer> columnIds, List<long[]> filters, ByteWriter output) {
         int[] wordCounts = filters.stream().mapToInt(filter -> filter.length).toArray();
         int pageCount = Math.ceilDiv(Arrays.stream(wordCounts).sum(), WORDS_PER_PAGE_AND_ROW_GROUP * filters.size());
         var index = new HashKeyIndex(columnIds, pageCount, wordCounts);
@@ -56,7 +50,7 @@ final class HashIndexWriter {
             }
             output.writeChecksum(pageStart);
         }
-        filters.clear();
+
         return index;
     }
 

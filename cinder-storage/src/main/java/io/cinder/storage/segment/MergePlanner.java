@@ -40,10 +40,15 @@ public final class MergePlanner {
 
     /// Returns the limit for the decoded strings of all row groups of a merge's output.
     static long computeMaxStringBytes(List<Segment> inputs) {
+        return inputs.size() == 1 ? Long.MAX_VALUE : computeMaxGrownBytes(inputs);
+    }
+
+    /// Like [#computeMaxStringBytes], for outputs that can exceed even a single input.
+    static long computeMaxGrownBytes(List<Segment> inputs) {
         long inputBytes = inputs.stream()
                 .mapToLong(input -> input.getRowGroupCount() * input.getMaxRowGroupBytes())
                 .sum();
-        return inputs.size() == 1 ? Long.MAX_VALUE : MAX_GROWTH_FACTOR * (inputBytes + RowGroup.MAX_STRING_BYTES);
+        return MAX_GROWTH_FACTOR * (inputBytes + RowGroup.MAX_STRING_BYTES);
     }
 
     /// Opens the segments of one load and tablet, and divides them with [#partitionInputs]. It blocks.

@@ -5,6 +5,7 @@ import io.cinder.core.batch.StringVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 
 /// The rows at positions `from` to `to` of a batch's sort order, and the location of their encoded chunks.
 ///
@@ -51,5 +52,27 @@ record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths, int[] 
             start = end;
         }
         return rowGroups;
+    }
+
+    /// Like [#splitRows] for the first `rowCount` positions, and for each run of rows with the same group by itself.
+    static List<List<RowGroup>> splitGroups(SortedBatch sorted, int rowCount, IntToLongFunction groupsByRow) {
+        List<List<RowGroup>> groups = new ArrayList<>();
+        int[] rowOrder = sorted.rowOrder();
+        for (int start = 0; start < rowCount; ) {
+            long group = groupsByRow.applyAsLong(rowOrder[start]);
+            int low = start + 1;
+            int high = rowCount;
+            while (low < high) {
+                int middle = (low + high) >>> 1;
+                if (groupsByRow.applyAsLong(rowOrder[middle]) == group) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            groups.add(splitRows(sorted, start, low));
+            start = low;
+        }
+        return groups;
     }
 }

@@ -4,46 +4,25 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
-import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.batch.StringVector;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
-import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TableSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /// Merges sorted segments into one. Holds scratch memory; one thread at a time may use it.
 ///
-/// It compares no rows. In each round it buffers blocks, always from the input whose last buffered key is lowest, and
-/// radix sorts and writes the rows up to that key. At most one block per input remains for the next round. So memory
-/// follows the number of inputs, which the caller bounds with [MergePlanner], and not their size.
+/// It compares no rows, but radix sorts each of the [MergeRounds]. So memory follows the number of inputs, which the
+/// caller bounds with [MergePlanner], and not their size.
 public final class SegmentMerger {
-    /// A round holds its input and output encoded. With this many row groups of a wide table, each takes up to 32 MB.
-    private static final int MAX_ROW_GROUPS_PER_ROUND = 4;
-
-    /// Fewer rows take one or two rounds, which sort their strings hardly more often than a merged dictionary does.
-    private static final int MIN_MERGED_DICTIONARY_ROW_COUNT = 100_000;
-
-    /// The row groups that are encoded together may always hold this many bytes of strings.
-    private static final long MIN_BATCH_STRING_BYTES = 6L * RowGroup.MAX_STRING_BYTES;
-
-    /// The arrays of sorting and encoding for each row of a round, with their spare room.
-    private static final int SCRATCH_BYTES_PER_ROW = 96;
-
-    private static final TransactionId NO_TRANSACTION_ID = new TransactionId(0);
+    static final TransactionId NO_TRANSACTION_ID = new TransactionId(0);
 
     private final RowSorter sorter = new RowSorter();
     private ByteWriter encoded = new ByteWriter();
@@ -51,24 +30,12 @@ public final class SegmentMerger {
     private @Nullable MergeBuffer lastBuffer;
     private boolean hasHeldLongStrings;
 
-    /// @param lastKey a lower bound for the rows that `input` has not returned yet
-    private record UnfinishedInput(MergeInput input, SortKey lastKey) {}
-
     /// Returns about the most memory that a merge of only `input` holds, however few of its rows are selected.
     public static long estimateMemoryBytes(TableSchema schema, Segment input) {
-        int stringColumnCount = (int) schema.columns().stream()
-                .filter(column -> column.type().getPhysicalType() == PhysicalType.STRING)
-                .count();
-        long rowCount = Math.min(
-                input.getRowCount(),
-                computeRoundRowCount(schema.columns().size(), stringColumnCount, /* rowGroupCount= */ 2));
-        // Only keys and strings have their own vectors, which grow by doubling.
-        int keyColumnCount =
-                schema.sortColumnIds().size() + schema.hashColumnIds().size();
-        long vectorBytesPerRow = 2L * (Long.BYTES * keyColumnCount + Integer.BYTES * stringColumnCount);
         int rowGroupCopyCount =
-                MergePlanner.INPUT_COPY_COUNT + Math.min(input.getRowGroupCount(), MAX_ROW_GROUPS_PER_ROUND);
-        return rowCount * (SCRATCH_BYTES_PER_ROW + vectorBytesPerRow) + rowGroupCopyCount * input.getMaxRowGroupBytes();
+                MergePlanner.INPUT_COPY_COUNT + Math.min(input.getRowGroupCount(), MergeRounds.MAX_ROW_GROUP_COUNT);
+        return MergeRounds.estimateScratchBytes(schema, input.getRowCount())
+                + rowGroupCopyCount * input.getMaxRowGroupBytes();
     }
 
     /// Writes the selected rows of `inputs` with their versions and the columns of `tableSchema`, and returns the
@@ -130,7 +97,7 @@ public final class SegmentMerger {
         return MergePlanner.computeMaxStringBytes(Lists.transform(inputs, SegmentSelection::segment));
     }
 
-    private static long findMinSnapshot(List<SegmentSelection> inputs) {
+    static long findMinSnapshot(List<SegmentSelection> inputs) {
         return inputs.stream()
                 .mapToLong(input -> input.segment().getMinSnapshot())
                 .max()
@@ -247,25 +214,12 @@ public final class SegmentMerger {
             SegmentOutput output)
             throws IOException {
         MergeBuffer buffer = prepareBuffer(schema, columns);
-        buffer.reset(mergeDictionaries(schema, inputs, inputRowCount));
+        var rounds = new MergeRounds(schema, columns, inputs, inputRowCount, buffer, /* scale= */ 1);
         writer.startSegment();
-        Queue<UnfinishedInput> unfinished =
-                new PriorityQueue<>(Comparator.comparing(UnfinishedInput::lastKey, SortKey.ORDER));
-        for (int index = 0; index < inputs.size(); index++) {
-            checkSchemaIsCurrent(schema, inputs.get(index).segment());
-            bufferNextBlock(new MergeInput(columns, inputs.get(index), index), buffer, unfinished);
-        }
         long rowCount = 0;
-        do {
-            // Each round decodes a block per input again. Format 1 keeps its row groups; see mergeDictionaries.
-            fillBuffer(buffer, unfinished, SegmentFormat.usesFirstVersion(schema) ? 1 : 2);
-            List<MergeBlock> remainingBlocks = buffer.selectRows(
-                    unfinished.isEmpty() ? null : unfinished.element().lastKey());
+        while (rounds.selectNextRows()) {
             rowCount += writeSelectedRows(schema, buffer, maxStringBytes, combiner, output);
-            buffer.clear();
-            remainingBlocks.forEach(buffer::addBlock);
-        } while (!unfinished.isEmpty());
-        buffer.reset(Map.of());
+        }
         // The output replaces its inputs, so a miscount here would lose or double rows for good.
         long discardedRowCount = combiner == null ? 0 : combiner.getDiscardedRowCount();
         checkState(
@@ -288,68 +242,12 @@ public final class SegmentMerger {
         }
     }
 
-    /// Returns dictionaries by column index. Together they take at most 1.5 times the memory of the inputs' row groups.
-    private static Map<Integer, MergedDictionary> mergeDictionaries(
-            TableSchema schema, List<SegmentSelection> inputs, long rowCount) {
-        Map<Integer, MergedDictionary> dictionaries = new HashMap<>();
-        // Replicas of a file load must cut the same row groups, and one of an earlier release may write format 1 too.
-        if (SegmentFormat.usesFirstVersion(schema) || rowCount < MIN_MERGED_DICTIONARY_ROW_COUNT) {
-            return dictionaries;
-        }
-        long remainingBytes = inputs.stream()
-                        .mapToLong(input -> input.segment().getMaxRowGroupBytes())
-                        .sum()
-                * 3
-                / 2;
-        var dictionarySorter = new DictionarySorter(new RadixSorter());
-        for (int index = 0; index < schema.columns().size(); index++) {
-            Column column = schema.columns().get(index);
-            MergedDictionary dictionary = column.type().getPhysicalType() == PhysicalType.STRING
-                    ? MergedDictionary.tryBuild(inputs, column, remainingBytes, dictionarySorter)
-                    : null;
-            if (dictionary != null) {
-                dictionaries.put(index, dictionary);
-                remainingBytes -= dictionary.getSizeBytes();
-            }
-        }
-        return dictionaries;
-    }
-
     private MergeBuffer prepareBuffer(TableSchema schema, List<Column> columns) {
         if (lastBuffer == null || !lastBuffer.hasLayout(schema, columns)) {
             lastBuffer = new MergeBuffer(schema, columns);
         }
 
         return lastBuffer;
-    }
-
-    private static void bufferNextBlock(MergeInput input, MergeBuffer buffer, Queue<UnfinishedInput> unfinished) {
-        if (input.hasMoreBlocks()) {
-            buffer.addBlock(input.readBlock());
-        }
-        if (input.hasMoreBlocks()) {
-            unfinished.add(new UnfinishedInput(input, buffer.getLastKey()));
-        }
-    }
-
-    /// Adds a little less than whole row groups, so that the selected rows, whose number varies, need no further one.
-    private static void fillBuffer(MergeBuffer buffer, Queue<UnfinishedInput> unfinished, int rowGroupCount) {
-        ColumnBatch rows = buffer.getRows();
-        long stringColumnCount = rows.getVectors().stream()
-                .filter(StringVector.class::isInstance)
-                .count();
-        int addedRowCount = computeRoundRowCount(rows.getVectors().size(), (int) stringColumnCount, rowGroupCount);
-        int rowLimit = rows.getRowCount() + addedRowCount - addedRowCount / 8;
-        long stringBytesLimit = buffer.getStringBytes() + RowGroup.MAX_STRING_BYTES;
-        while (!unfinished.isEmpty() && rows.getRowCount() < rowLimit && buffer.getStringBytes() < stringBytesLimit) {
-            bufferNextBlock(unfinished.remove().input(), buffer, unfinished);
-        }
-    }
-
-    private static int computeRoundRowCount(int columnCount, int stringColumnCount, int rowGroupCount) {
-        return Math.min(
-                rowGroupCount * RowGroup.getMaxRowCount(1 + stringColumnCount),
-                MAX_ROW_GROUPS_PER_ROUND * RowGroup.getMaxRowCount(columnCount));
     }
 
     /// Returns the number of written rows.
@@ -376,7 +274,7 @@ public final class SegmentMerger {
             columnLoader = _ -> {};
         }
         List<RowGroup> rowGroups = RowGroup.splitRows(sorted, 0, rowCount);
-        for (List<RowGroup> batch : Lists.partition(rowGroups, computeBatchRowGroupCount(sorted))) {
+        for (List<RowGroup> batch : MergeRounds.partitionRowGroups(sorted, rowGroups)) {
             writer.encodeRowGroups(schema, sorted, batch, columnLoader);
             for (RowGroup rowGroup : batch) {
                 writer.writeRowGroup(schema, sorted, rowGroup);
@@ -388,14 +286,6 @@ public final class SegmentMerger {
             }
         }
         return rowCount;
-    }
-
-    /// Returns how many row groups may be encoded together, although each may repeat the strings of the others.
-    private static int computeBatchRowGroupCount(SortedBatch sorted) {
-        long totalBytes = RowGroup.getStringBytes(sorted.batch(), _ -> false);
-        long limitedBytes = RowGroup.getStringBytes(sorted.batch(), sorted.hasMergedDictionary());
-        long rowGroupBytes = totalBytes - limitedBytes + Math.min(limitedBytes, RowGroup.MAX_STRING_BYTES);
-        return Math.toIntExact(Math.max(MIN_BATCH_STRING_BYTES, 2 * totalBytes) / Math.max(1, rowGroupBytes));
     }
 
     private void finishSegment(

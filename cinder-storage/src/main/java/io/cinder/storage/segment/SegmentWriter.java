@@ -15,13 +15,10 @@ import java.util.function.IntConsumer;
 /// The caller may empty the buffer between calls.
 final class SegmentWriter {
     private final ByteWriter output;
-    private final ByteWriter chunks = new ByteWriter();
-    private final ChunkWriter chunkWriter = new ChunkWriter(chunks);
+    private final RowGroupEncoder encoder;
     private final ByteWriter rowGroupIndex = new ByteWriter();
     private final ByteWriter keyBounds = new ByteWriter();
-    private final HashIndexWriter hashIndex = new HashIndexWriter();
-    private final SparseColumn sparseColumn = new SparseColumn();
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final List<long[]> hashFilters = new ArrayList<>();
     /// By column index.
     private final List<ColumnBounds> columnBounds = new ArrayList<>();
     private final List<SegmentSection> sections = new ArrayList<>();
@@ -32,43 +29,25 @@ final class SegmentWriter {
     private long stringBytes;
 
     SegmentWriter(ByteWriter output) {
-        this.output = output;
+        this(output, new RowGroupEncoder());
     }
 
-    /// Encodes the row groups of one or more segments, and keeps them for [#writeRowGroup] until the next call.
-    ///
-    /// Each row group gathers from all over a column, so one column is finished while it is in the CPU cache.
-    ///
-    /// @param columnLoader receives the index of each column before its vector is read; the sort and hash columns
-    ///     are loaded already
+    /// @param encoder may be shared by the writers of several segments that grow at the same time
+    SegmentWriter(ByteWriter output, RowGroupEncoder encoder) {
+        this.output = output;
+        this.encoder = encoder;
+    }
+
+    /// Calls [RowGroupEncoder#encodeRowGroups].
     void encodeRowGroups(TableSchema schema, SortedBatch sorted, List<RowGroup> rowGroups, IntConsumer columnLoader) {
-        chunks.setPosition(0);
-        sparseColumn.discardPositions();
-        for (int columnIndex = 0; columnIndex < sorted.batch().getVectors().size(); columnIndex++) {
-            columnLoader.accept(columnIndex);
-            boolean isSparse = sparseColumn.markValues(sorted, columnIndex, rowGroups);
-            if (!isSparse) {
-                prefetcher.prefetchColumn(sorted, columnIndex);
-            }
-            for (RowGroup rowGroup : rowGroups) {
-                int offset = chunks.getPosition();
-                rowGroup.stringSizes()[columnIndex] = chunkWriter.writeChunk(
-                        sorted, columnIndex, rowGroup.from(), rowGroup.to(), isSparse ? sparseColumn : null);
-                rowGroup.chunkOffsets()[columnIndex] = offset;
-                rowGroup.chunkLengths()[columnIndex] = chunks.getPosition() - offset;
-            }
-        }
-        // Last, so that the hashes are still in the CPU cache when the row groups gather them.
-        if (needsHashIndex(schema)) {
-            hashIndex.hashRows(schema, sorted);
-        }
+        encoder.encodeRowGroups(schema, sorted, rowGroups, columnLoader);
     }
 
     void startSegment() {
         output.setPosition(0);
         rowGroupIndex.setPosition(0);
         keyBounds.setPosition(0);
-        hashIndex.startSegment();
+        hashFilters.clear();
         columnBounds.clear();
         sections.clear();
         sectionPages.setPosition(0);
@@ -88,7 +67,7 @@ final class SegmentWriter {
         long sizeBytes = 0;
         for (int columnIndex = 0; columnIndex < rowGroup.chunkOffsets().length; columnIndex++) {
             int length = rowGroup.chunkLengths()[columnIndex];
-            output.writeBytes(chunks.getBytes(), rowGroup.chunkOffsets()[columnIndex], length);
+            output.writeBytes(encoder.getChunkBytes(), rowGroup.chunkOffsets()[columnIndex], length);
             rowGroupIndex.writeVarint(length);
             addBounds(sorted.batch().getVector(columnIndex).getType(), columnIndex, rowGroup);
             sizeBytes += (long) length + rowGroup.stringSizes()[columnIndex];
@@ -105,7 +84,7 @@ final class SegmentWriter {
                     keyBounds);
         }
         if (needsHashIndex(schema)) {
-            hashIndex.addRowGroup(schema.bucketCount(), sorted, rowGroup);
+            hashFilters.add(encoder.createHashFilter(schema, sorted, rowGroup));
         }
     }
 
@@ -130,8 +109,9 @@ final class SegmentWriter {
         int versionTableLength = output.getPosition() - versionTableStart;
         // Reading one block costs no more than reading a page of the index.
         HashKeyIndex index = needsHashIndex(schema) && rowCount > Segment.BLOCK_ROW_COUNT
-                ? hashIndex.writePages(schema.hashColumnIds(), output)
+                ? HashIndexWriter.writePages(schema.hashColumnIds(), hashFilters, output)
                 : HashKeyIndex.NONE;
+        hashFilters.clear();
         if (rowCount > Segment.BLOCK_ROW_COUNT) {
             var header = new ByteWriter();
             columnBounds.forEach(bounds -> bounds.write(header));
@@ -184,7 +164,7 @@ final class SegmentWriter {
         }
         if (type.getPhysicalType() == PhysicalType.LONG) {
             var chunk = ColumnChunk.parse(
-                    new ByteReader(chunks.getBytes(), rowGroup.chunkOffsets()[columnIndex]),
+                    new ByteReader(encoder.getChunkBytes(), rowGroup.chunkOffsets()[columnIndex]),
                     type,
                     rowGroup.to() - rowGroup.from());
             columnBounds.set(columnIndex, columnBounds.get(columnIndex).union(ColumnBounds.of(chunk)));
@@ -192,7 +172,7 @@ final class SegmentWriter {
     }
 
     /// The key bounds find the values of leading sort columns, and a single bucket asks for no pruning.
-    private static boolean needsHashIndex(TableSchema schema) {
+    static boolean needsHashIndex(TableSchema schema) {
         List<Integer> sortColumnIds = schema.sortColumnIds();
         return schema.hasSharedTablets()
                 && schema.bucketCount() > 1
