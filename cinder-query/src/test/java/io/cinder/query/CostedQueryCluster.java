@@ -23,6 +23,7 @@ import io.cinder.query.routing.ScanAdmission;
 import io.cinder.query.routing.ScanOwner;
 import io.cinder.query.routing.ScanRouter;
 import io.cinder.query.routing.ScanTarget;
+import io.cinder.query.scan.DeleteCache;
 import io.cinder.query.scan.ScanPriority;
 import io.cinder.query.scan.ScanService;
 import io.cinder.storage.replica.ReplicaReader;
@@ -151,7 +152,8 @@ final class CostedQueryCluster {
             QueryConfig config = QueryConfig.forHeap(4L << 30);
             MemoryPool pool = environment.memory().getPool(MemoryShare.QUERY);
             memory = new QueryMemoryPool(pool, pool.getLimitBytes());
-            var scans = new ScanService(environment, 0, loop, this, config.scan(), memory, registry);
+            var scans = new ScanService(
+                    environment, 0, loop, this, new DeleteCache(environment, null), config.scan(), memory, registry);
             scans.start(process.getRpc());
             router = new ScanRouter(context, config.routing(), memory, () -> {}, registry);
             admission = new ScanAdmission(

@@ -11,6 +11,7 @@ import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.transport.Address;
+import io.cinder.storage.purge.RemovedRowFinder;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.DeleteVector;
 import io.cinder.testkit.Frame;
@@ -45,11 +46,11 @@ class PurgeInTransitTest {
         for (int nodeIndex : ALL_NODES) {
             cluster.getService(nodeIndex)
                     .servePurges(
-                            (segment, _, _) -> {
+                            createFinder((segment, _) -> {
                                 var rows = DeleteVector.of(IntStream.range(0, (int) segment.getRowCount())
                                         .toArray());
                                 return rows.isEmpty() ? Map.of() : Map.of(0, rows);
-                            },
+                            }),
                             _ -> () -> 0);
         }
     }
@@ -86,7 +87,7 @@ class PurgeInTransitTest {
         epoch++;
         for (int nodeIndex : ALL_NODES) {
             cluster.restartNode(nodeIndex);
-            cluster.getService(nodeIndex).servePurges((_, _, _) -> Map.of(), _ -> () -> 0);
+            cluster.getService(nodeIndex).servePurges(createFinder((_, _) -> Map.of()), _ -> () -> 0);
         }
 
         assertThat(runPass(5)).isTrue();
@@ -153,10 +154,10 @@ class PurgeInTransitTest {
         cluster.restartNode(0);
         cluster.getService(0)
                 .servePurges(
-                        (_, _, checkActive) -> {
+                        createFinder((_, checkActive) -> {
                             activityCheck.set(checkActive);
                             return Map.of();
-                        },
+                        }),
                         _ -> () -> 0);
         PollPurgePass request = createPass(1);
         for (int pollCount = 0; pollCount < 10; pollCount++) {
@@ -176,7 +177,7 @@ class PurgeInTransitTest {
         var scanCount = new AtomicLong(1);
         cluster.getNode(0).kill();
         cluster.restartNode(0);
-        cluster.getService(0).servePurges((_, _, _) -> Map.of(), _ -> scanCount::get);
+        cluster.getService(0).servePurges(createFinder((_, _) -> Map.of()), _ -> scanCount::get);
         var request = new PollPurgePass(1, createPass(1).scope(), true, false, 0);
         assertThat(pollRepeatedly(request)).contains("temporary files");
 
@@ -209,7 +210,7 @@ class PurgeInTransitTest {
         cluster.getNode(0).kill();
         cluster.getNode(0).getDisk().restoreSnapshot(snapshot);
         cluster.restartNode(0);
-        cluster.getService(0).servePurges((_, _, _) -> Map.of(), _ -> () -> 0);
+        cluster.getService(0).servePurges(createFinder((_, _) -> Map.of()), _ -> () -> 0);
         simulation.runFor(Duration.ofSeconds(1));
     }
 
@@ -254,5 +255,9 @@ class PurgeInTransitTest {
             simulation.runFor(Duration.ofMillis(10));
         }
         return false;
+    }
+
+    private static RemovedRowFinder createFinder(RemovedRowFinder.SegmentCheck check) {
+        return (_, _) -> CompletableFuture.completedFuture(check);
     }
 }

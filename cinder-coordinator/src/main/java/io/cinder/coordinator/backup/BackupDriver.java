@@ -1,14 +1,11 @@
 package io.cinder.coordinator.backup;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.fileload.SchedulerContext;
 import io.cinder.coordinator.node.NodeRecord;
-import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.backup.BackupTask;
@@ -26,16 +23,13 @@ import java.util.Set;
 final class BackupDriver extends CopyDriver {
     private final TabletDirectory tablets;
     private final SnapshotManifest plan;
-    private final Map<TableId, List<RowRemoval>> removalsByTable;
+    private final RowRemovals removals;
 
     BackupDriver(SchedulerContext context, BackupCommands state, BackupJob job) {
         super(context, state.jobs(), job);
         tablets = state.tablets();
         plan = job.getDefinition().manifest();
-        removalsByTable = Maps.toMap(
-                job.getDefinition().tableIds(),
-                tableId ->
-                        state.removals().getRemovalsAt(tableId, plan.position().logIndex()));
+        removals = state.removals();
     }
 
     @Override
@@ -106,7 +100,7 @@ final class BackupDriver extends CopyDriver {
                 source.tablet().id(),
                 source.tablet().version(),
                 RowRemoval.selectForTablet(
-                        requireNonNull(removalsByTable.get(source.tableId())),
+                        removals.getRemovalsAt(source.tableId(), plan.position().logIndex()),
                         source.tablet().id()));
         return chooseNode(taskIndex).map(node -> new Assignment(node, task));
     }

@@ -1,8 +1,9 @@
 package io.cinder.coordinator.correction;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import io.cinder.coordinator.catalog.ClusterSnapshotReader;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.RecycleBin;
@@ -13,22 +14,22 @@ import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.machine.StoredMap;
-import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.correction.DeleteRows;
+import io.cinder.protocol.correction.ReadDeletes;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.FeatureLevel;
-import io.cinder.protocol.metadata.RowPredicate;
+import io.cinder.protocol.metadata.DeleteRange;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.TransactionSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -39,21 +40,21 @@ import org.jspecify.annotations.Nullable;
 ///
 /// They are part of each snapshot and not of any replica, so one takes effect at its log index, whatever disks hold.
 ///
-/// A *removal* is a set of transaction IDs, with an optional condition. Each scan request carries those of its table.
+/// A *removal* is a set of transaction IDs, with an optional condition. Each scan request carries the reverts of its
+/// table, and names its deletes by a [DeleteRange].
 public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
-    /// A scan evaluates each predicate for each row that was loaded before it.
-    private static final int MAX_DELETE_COUNT = 256;
+    /// Applies while scan requests carry the deletes themselves.
+    private static final int MAX_INLINE_DELETE_COUNT = 256;
 
-    /// The components that count toward the size limit. They never change: a replayed log must get the same refusals.
-    private record Measured(
-            TransactionSet transactions, @Nullable RowPredicate predicate) {}
+    /// Coordinators and nodes hold deletes in memory.
+    private static final long MAX_TABLE_DELETE_BYTES = 64 << 20;
 
-    private static final RecordCodec<Measured> CODEC = RecordCodec.of(Measured.class);
+    private static final long MAX_CLUSTER_DELETE_BYTES = 256 << 20;
 
     /// @param lastPartitionId later partitions have none of the removed rows
     /// @param lastRecycledId the newest entry of the recycle bin, which orders the commands of one log entry;
     ///     0 before feature level 3
-    private record Stored(
+    record Stored(
             long sequenceNumber,
             TableId tableId,
             long logIndex,
@@ -90,11 +91,8 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
     private final StoredMap<Release> storedReleases;
     private final Map<TableId, Release> releases = new TreeMap<>();
 
-    /// Oldest first.
-    private final ListMultimap<TableId, Stored> removalsByTable = ArrayListMultimap.create();
-
-    /// Every node reads the result after each change.
-    private final Map<TableId, List<RowRemoval>> currentRemovalCache = new HashMap<>();
+    /// An entry remains while its table has stored partitions.
+    private final Map<TableId, TableRemovals> removalsByTable = new HashMap<>();
 
     public RowRemovals(StateStore store, TabletDirectory tablets, RecycleBin recycleBin, VersionHistory history) {
         this.recycleBin = recycleBin;
@@ -103,7 +101,9 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
         this.tablets = tablets;
         storedRemovals = store.openMap(RecordType.ROW_REMOVAL, Stored.class);
         sequenceNumbers = store.openCounter("rowRemovalSequenceNumber");
-        storedRemovals.forEachValue(stored -> removalsByTable.put(stored.tableId(), stored));
+        storedRemovals.forEachValue(stored -> removalsByTable
+                .computeIfAbsent(stored.tableId(), TableRemovals::new)
+                .addRemoval(stored, store.getLogIndex()));
         storedReleases = store.openMap(RecordType.REMOVAL_RELEASE, Release.class);
         storedReleases.forEachValue(release -> releases.put(release.tableId(), release));
         tablets.addDeleteListener(partition -> deleteObsoleteRemovals(partition.getTable()));
@@ -111,26 +111,24 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
 
     @Override
     public @Nullable List<RowRemoval> findChangedRemovals(TableState table, long knownIndex) {
-        // An obsolete removal matches no row, so a node may keep it until the next change to the layout.
-        long changeIndex = Math.max(table.getLayoutVersion(), getLastChangeIndex(table.getId()));
+        long changeIndex = Longs.max(
+                table.getLayoutVersion(),
+                getLastChangeIndex(table.getId()),
+                getRemovals(table.getId()).getLastChangeIndex());
         return changeIndex > knownIndex ? getCurrentRemovals(table.getId()) : null;
     }
 
     /// Returns the log index at which a removal of the table was last added or released, or 0 if none has applied to
     /// its stored partitions.
     public long getLastChangeIndex(TableId tableId) {
-        List<Stored> removals = removalsByTable.get(tableId);
         Release release = releases.get(tableId);
-        return Math.max(
-                removals.isEmpty() ? 0 : removals.getLast().logIndex(), release == null ? 0 : release.logIndex());
+        return Math.max(getLastRemovalIndex(tableId, Long.MAX_VALUE), release == null ? 0 : release.logIndex());
     }
 
     /// Throws if scans need the column to find deleted rows.
     public void checkColumnDroppable(TableId tableId, Column column) {
-        if (getCurrentRemovals(tableId).stream()
-                .map(RowRemoval::predicate)
-                .filter(Objects::nonNull)
-                .flatMap(predicate -> predicate.columns().stream())
+        if (getRemovals(tableId).getDeletes().stream()
+                .flatMap(stored -> requireNonNull(stored.removal().predicate()).columns().stream())
                 .anyMatch(used -> used.id() == column.id())) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
@@ -140,71 +138,77 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
     }
 
     public List<RowRemoval> getCurrentRemovals(TableId tableId) {
-        return removalsByTable.containsKey(tableId)
-                ? currentRemovalCache.computeIfAbsent(tableId, _ -> getRemovalsAt(tableId, Long.MAX_VALUE))
-                : List.of();
+        return getRemovals(tableId).getCurrentRemovals(namesDeletes());
     }
 
     /// Returns the removals of a snapshot, with all reverts combined in the first.
     public List<RowRemoval> getRemovalsAt(TableId tableId, long logIndex) {
-        return combineReverts(removalsByTable.get(tableId).stream()
-                .takeWhile(stored -> stored.logIndex() <= logIndex)
-                .toList());
+        return getRemovals(tableId).listRemovalsThrough(Stored::logIndex, logIndex, namesDeletes());
     }
 
-    private static List<RowRemoval> combineReverts(List<Stored> selected) {
-        var reverted = new ArrayList<TransactionSet>();
-        var removals = new ArrayList<RowRemoval>();
-        for (Stored stored : selected) {
-            if (stored.removal().predicate() == null) {
-                reverted.add(stored.removal().transactions());
-            } else {
-                removals.add(stored.removal());
-            }
-        }
-        if (!reverted.isEmpty()) {
-            removals.addFirst(new RowRemoval(TransactionSet.unionOf(reverted), null));
-        }
-        return List.copyOf(removals);
+    public ReadDeletes.Page readDeletes(ReadDeletes request) {
+        DeleteRange range = request.range();
+        TableRemovals removals = getRemovals(range.tableId());
+        List<Stored> deletes = removals.getDeletes();
+        boolean isReleased = deletes.isEmpty() || deletes.getFirst().sequenceNumber() != range.firstNumber();
+        return new ReadDeletes.Page(
+                store.getLogIndex(),
+                isReleased ? List.of() : removals.readPage(request.afterNumber(), range.lastNumber()));
     }
 
     public TransactionSet getRevertsAfter(TableId tableId, long logIndex) {
-        return TransactionSet.unionOf(removalsByTable.get(tableId).reversed().stream()
+        return TransactionSet.unionOf(getRemovals(tableId).getReverts().reversed().stream()
                 .takeWhile(stored -> stored.logIndex() > logIndex)
-                .filter(stored -> stored.removal().predicate() == null)
                 .map(stored -> stored.removal().transactions())
                 .toList());
     }
 
     /// Returns the log index of the table's last removal up to `logIndex`, or 0.
     public long getLastRemovalIndex(TableId tableId, long logIndex) {
-        return removalsByTable.get(tableId).stream()
-                .mapToLong(Stored::logIndex)
-                .filter(index -> index <= logIndex)
-                .max()
-                .orElse(0);
+        return getRemovals(tableId).getLastRemovalIndex(logIndex);
     }
 
     public void checkCapacity(TableState table, RowRemoval added) {
-        List<RowRemoval> removals = Stream.concat(
-                        removalsByTable.get(table.getId()).stream().map(Stored::removal), Stream.of(added))
-                .toList();
-        long deleteCount =
-                removals.stream().filter(removal -> removal.predicate() != null).count();
-        long sizeBytes = removals.stream()
-                .mapToLong(removal -> CODEC.encode(new Measured(removal.transactions(), removal.predicate())).length)
-                .sum();
-        if (deleteCount > MAX_DELETE_COUNT || sizeBytes > DeleteRows.MAX_REMOVAL_BYTES) {
+        TableRemovals removals = getRemovals(table.getId());
+        long addedBytes = TableRemovals.measureBytes(added);
+        if (!namesDeletes()) {
+            checkLimit(
+                    table,
+                    "deleteCount",
+                    removals.getDeletes().size() + (added.isRevert() ? 0 : 1),
+                    MAX_INLINE_DELETE_COUNT);
+            checkLimit(
+                    table,
+                    "removalBytes",
+                    removals.getRevertBytes() + removals.getDeleteBytes() + addedBytes,
+                    DeleteRows.MAX_REMOVAL_BYTES);
+        } else if (added.isRevert()) {
+            checkLimit(table, "revertBytes", removals.getRevertBytes() + addedBytes, DeleteRows.MAX_REMOVAL_BYTES);
+        } else {
+            checkLimit(table, "deleteBytes", removals.getDeleteBytes() + addedBytes, MAX_TABLE_DELETE_BYTES);
+            long clusterBytes = removalsByTable.values().stream()
+                    .mapToLong(TableRemovals::getDeleteBytes)
+                    .sum();
+            checkLimit(table, "deleteBytesOfAllTables", clusterBytes + addedBytes, MAX_CLUSTER_DELETE_BYTES);
+        }
+    }
+
+    private static void checkLimit(TableState table, String name, long value, long limit) {
+        if (value > limit) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "Table '%s' would have deleteCount=%d and removalBytes=%d, but the limits are %d and %d; ADMIN PURGE TABLE releases them"
-                            .formatted(
-                                    table.getDescriptor().getName(),
-                                    deleteCount,
-                                    sizeBytes,
-                                    MAX_DELETE_COUNT,
-                                    DeleteRows.MAX_REMOVAL_BYTES));
+                    "Table '%s' would have %s=%d, but the limit is %d; ADMIN PURGE TABLE releases them"
+                            .formatted(table.getDescriptor().getName(), name, value, limit));
         }
+    }
+
+    private boolean namesDeletes() {
+        return Feature.DELETE_RANGES.isEnabled(store.getFeatureLevel());
+    }
+
+    private TableRemovals getRemovals(TableId tableId) {
+        TableRemovals removals = removalsByTable.get(tableId);
+        return removals != null ? removals : new TableRemovals(tableId);
     }
 
     public void addRemoval(TableState table, RowRemoval removal) {
@@ -217,9 +221,8 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
                 removal,
                 store.getFeatureLevel() >= FeatureLevel.LEVEL_3 ? recycleBin.getLastEntryId() : 0);
         storedRemovals.putValue(stored.sequenceNumber(), stored);
-        removalsByTable.put(tableId, stored);
+        removalsByTable.computeIfAbsent(tableId, TableRemovals::new).addRemoval(stored, store.getLogIndex());
         history.addChange(List.of());
-        currentRemovalCache.remove(tableId);
         // A table without partitions has no later deletion that would release the record.
         deleteObsoleteRemovals(table);
         additionListeners.forEach(listener -> listener.accept(table));
@@ -235,16 +238,30 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
         return sequenceNumbers.getValue();
     }
 
-    /// Returns the table's removals with a sequence number above `afterNumber` and up to `throughNumber`.
-    public List<RowRemoval> listRemovals(TableId tableId, long afterNumber, long throughNumber) {
-        return combineReverts(removalsByTable.get(tableId).stream()
-                .filter(stored -> stored.sequenceNumber() > afterNumber && stored.sequenceNumber() <= throughNumber)
-                .toList());
+    /// Returns the table's removals with a sequence number up to `throughNumber`, in the form that scans take.
+    public List<RowRemoval> listRemovalsThrough(TableId tableId, long throughNumber) {
+        return getRemovals(tableId).listRemovalsThrough(Stored::sequenceNumber, throughNumber, namesDeletes());
+    }
+
+    /// Returns the table's removals with a sequence number above `afterNumber` and up to `throughNumber`, in full.
+    public List<RowRemoval> listRemovalsBetween(TableId tableId, long afterNumber, long throughNumber) {
+        return getRemovals(tableId).listRemovalsBetween(afterNumber, throughNumber);
+    }
+
+    /// Returns `throughNumber`, or a lower one if the removals after `afterNumber` are too large for one message.
+    public long findPageEnd(TableId tableId, long afterNumber, long throughNumber) {
+        TableRemovals removals = getRemovals(tableId);
+        List<ReadDeletes.Delete> page = removals.readPage(afterNumber, throughNumber);
+        return page.isEmpty()
+                        || removals.readPage(page.getLast().sequenceNumber(), throughNumber)
+                                .isEmpty()
+                ? throughNumber
+                : page.getLast().sequenceNumber();
     }
 
     /// Returns whether the table of a recycled partition has had a `DELETE` since its drop.
     public boolean hasDeleteAfter(RecycleBin.Entry entry) {
-        return removalsByTable.get(recycleBin.getTable(entry).getId()).stream()
+        return getRemovals(recycleBin.getTable(entry).getId()).getDeletes().stream()
                 .anyMatch(stored -> stored.isDeleteAfter(entry));
     }
 
@@ -255,15 +272,15 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
         List<TabletId> tabletIds = recycleBin.getPartitions(entry).getFirst().getTablets().stream()
                 .map(TabletState::getId)
                 .toList();
-        List<Stored> removals = removalsByTable.get(tableId);
-        for (int index = 0; index < removals.size(); index++) {
-            if (removals.get(index).isDeleteAfter(entry)) {
-                Stored updated = removals.get(index).excludeTablets(tabletIds);
-                removals.set(index, updated);
-                storedRemovals.putValue(updated.sequenceNumber(), updated);
-            }
-        }
-        currentRemovalCache.remove(tableId);
+        getRemovals(tableId)
+                .excludeTablets(
+                        stored -> stored.isDeleteAfter(entry),
+                        stored -> {
+                            Stored updated = stored.excludeTablets(tabletIds);
+                            storedRemovals.putValue(updated.sequenceNumber(), updated);
+                            return updated;
+                        },
+                        store.getLogIndex());
     }
 
     /// Deletes removals whose rows a purge has erased before `barrierIndex`.
@@ -285,11 +302,8 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
 
     /// Returns whether it has deleted any.
     private boolean deleteOldestRemovals(TableId tableId, Predicate<Stored> condition) {
-        List<Stored> removals = removalsByTable.get(tableId);
-        List<Stored> deleted = removals.stream().takeWhile(condition).toList();
+        List<Stored> deleted = getRemovals(tableId).removeOldest(condition, store.getLogIndex());
         deleted.forEach(stored -> storedRemovals.deleteValue(stored.sequenceNumber()));
-        removals.subList(0, deleted.size()).clear();
-        currentRemovalCache.remove(tableId);
         return !deleted.isEmpty();
     }
 
@@ -308,8 +322,11 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
                 .min()
                 .orElse(Long.MAX_VALUE);
         deleteOldestRemovals(table.getId(), stored -> stored.lastPartitionId() < firstPartitionId);
-        if (firstPartitionId == Long.MAX_VALUE && releases.remove(table.getId()) != null) {
-            storedReleases.deleteValue(table.getId().value());
+        if (firstPartitionId == Long.MAX_VALUE) {
+            removalsByTable.remove(table.getId());
+            if (releases.remove(table.getId()) != null) {
+                storedReleases.deleteValue(table.getId().value());
+            }
         }
     }
 }

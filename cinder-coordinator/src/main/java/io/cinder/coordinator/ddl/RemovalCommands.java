@@ -29,6 +29,7 @@ import io.cinder.protocol.correction.DeleteRows;
 import io.cinder.protocol.correction.FindUncountedDelete;
 import io.cinder.protocol.correction.GetClosedTransactions;
 import io.cinder.protocol.correction.ListLabelCommits;
+import io.cinder.protocol.correction.ReadDeletes;
 import io.cinder.protocol.correction.RevertLoads;
 import io.cinder.protocol.correction.ScanLabels;
 import io.cinder.protocol.membership.Feature;
@@ -65,6 +66,7 @@ public record RemovalCommands(
                 request -> new ListLabelCommits.Response(
                         labels.listLoads(request.databaseId(), request.label()),
                         labels.listDroppedParts(request.databaseId(), request.label())));
+        handlers.addRead(ReadDeletes.class, removals::readDeletes);
         handlers.addRead(ScanLabels.class, this::scanLabels);
         handlers.addRead(FindUncountedDelete.class, catalog.getDeletedLoads()::findUncountedDelete);
     }
@@ -90,8 +92,8 @@ public record RemovalCommands(
 
     private boolean isReverted(RevertLoads.Load load) {
         return removals.getCurrentRemovals(load.tableId()).stream()
-                .anyMatch(removal ->
-                        removal.predicate() == null && removal.transactions().contains(load.transactionId()));
+                .anyMatch(
+                        removal -> removal.isRevert() && removal.transactions().contains(load.transactionId()));
     }
 
     private void deleteRows(DeleteRows command) {

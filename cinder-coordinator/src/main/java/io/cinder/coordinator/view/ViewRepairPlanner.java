@@ -204,7 +204,7 @@ public final class ViewRepairPlanner implements LeaderTask {
                 partition.getId(),
                 coverage.repairCount(),
                 coverage.appliedRemovalNumber(),
-                coverage.lastRemovalNumber(),
+                removals.findPageEnd(baseTable.id(), coverage.appliedRemovalNumber(), coverage.lastRemovalNumber()),
                 versions);
         var request = new RunViewRepair(
                 repair,
@@ -212,8 +212,9 @@ public final class ViewRepairPlanner implements LeaderTask {
                 partition.toDescriptor(),
                 sourceNodeIds,
                 store.getLogIndex(),
-                removals.listRemovals(baseTable.id(), 0, repair.appliedRemovalNumber()),
-                removals.listRemovals(baseTable.id(), repair.appliedRemovalNumber(), repair.throughRemovalNumber()),
+                removals.listRemovalsThrough(baseTable.id(), repair.appliedRemovalNumber()),
+                removals.listRemovalsBetween(
+                        baseTable.id(), repair.appliedRemovalNumber(), repair.throughRemovalNumber()),
                 computeTimeout(partition, versions));
         runningRepairs.put(node.getId(), repair);
         Futures.addCallback(

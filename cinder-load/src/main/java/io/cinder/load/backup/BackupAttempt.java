@@ -23,6 +23,7 @@ import io.cinder.protocol.coordinator.VerifyLogPosition;
 import io.cinder.protocol.fileload.FileTaskResult;
 import io.cinder.protocol.fileload.FileTaskResult.FilesCopied;
 import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.storage.purge.RemovedRowFinder;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.EncodedSegment;
 import io.cinder.storage.segment.Segment;
@@ -64,9 +65,11 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
         return submitStep(() -> TabletExporter.findLatestIndex(files, task))
                 .thenCompose(latest ->
                         latest.map(this::verifyHistory).orElseGet(() -> CompletableFuture.completedFuture(List.of())))
-                .thenCompose(earlierParts -> services.replicas()
-                        .openSnapshot(task.tabletId(), task.version(), TIMEOUT)
-                        .thenCompose(snapshot -> exportTablet(task, snapshot, earlierParts)));
+                .thenCompose(earlierParts -> services.removedRowFinder()
+                        .resolveRemovals(task.tabletId(), task.removals())
+                        .thenCompose(removals -> services.replicas()
+                                .openSnapshot(task.tabletId(), task.version(), TIMEOUT)
+                                .thenCompose(snapshot -> exportTablet(task, snapshot, removals, earlierParts))));
     }
 
     /// A cluster that was started from a copy of its directories has the same ID, but other rows in its later versions.
@@ -83,12 +86,14 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
     }
 
     private CompletableFuture<FileTaskResult> exportTablet(
-            BackupTask.BackUpTablet task, TabletSnapshot snapshot, List<TabletIndex.Part> earlierParts) {
-        var exporter =
-                new TabletExporter(files, task, snapshot, services.removedRowFinder(), services.verifiedFiles(), () -> {
-                    checkActive();
-                    services.node().environment().workers().paceBulkTask();
-                });
+            BackupTask.BackUpTablet task,
+            TabletSnapshot snapshot,
+            RemovedRowFinder.SegmentCheck removals,
+            List<TabletIndex.Part> earlierParts) {
+        var exporter = new TabletExporter(files, task, snapshot, removals, services.verifiedFiles(), () -> {
+            checkActive();
+            services.node().environment().workers().paceBulkTask();
+        });
         CompletableFuture<FileTaskResult> result = submitStep(() -> exporter.exportTablet(earlierParts));
         return result.whenComplete((_, _) -> snapshot.close());
     }

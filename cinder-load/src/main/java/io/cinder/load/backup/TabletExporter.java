@@ -45,7 +45,7 @@ final class TabletExporter {
     private final RepositoryFiles files;
     private final BackupTask.BackUpTablet task;
     private final TabletSnapshot snapshot;
-    private final RemovedRowFinder removedRowFinder;
+    private final RemovedRowFinder.SegmentCheck removals;
     private final VerifiedFiles verifiedFiles;
     private final Runnable onStep;
     private final List<ByteBuffer> bufferedSegments = new ArrayList<>();
@@ -57,14 +57,14 @@ final class TabletExporter {
             RepositoryFiles files,
             BackupTask.BackUpTablet task,
             TabletSnapshot snapshot,
-            RemovedRowFinder removedRowFinder,
+            RemovedRowFinder.SegmentCheck removals,
             VerifiedFiles verifiedFiles,
             Runnable onStep) {
         this.verifiedFiles = verifiedFiles;
         this.files = files;
         this.task = task;
         this.snapshot = snapshot;
-        this.removedRowFinder = removedRowFinder;
+        this.removals = removals;
         this.onStep = onStep;
     }
 
@@ -239,9 +239,7 @@ final class TabletExporter {
     }
 
     private Map<Integer, DeleteVector> findRemovedRows(Segment segment) {
-        return task.removals().isEmpty()
-                ? Map.of()
-                : removedRowFinder.findRemovedRows(segment, task.removals(), onStep);
+        return removals.findRemovedRows(segment, onStep);
     }
 
     private Map<String, TabletIndex.FileEntry> listFiles() {

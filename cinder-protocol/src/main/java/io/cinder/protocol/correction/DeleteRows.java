@@ -77,8 +77,12 @@ public record DeleteRows(
         }
     }
 
-    /// Every scan request carries the removals of its table, so their encoded size is limited.
+    /// Limits the encoded size of the removals that every scan request carries: the reverts of its table, and before
+    /// `Feature.DELETE_RANGES` its deletes too.
     public static final int MAX_REMOVAL_BYTES = 512 << 10;
+
+    /// Limits the encoded size of one condition, which is part of a log entry.
+    public static final int MAX_CONDITION_BYTES = 8 << 20;
 
     /// No load has this algorithm version.
     private static final int FINGERPRINT_VERSION = -1;

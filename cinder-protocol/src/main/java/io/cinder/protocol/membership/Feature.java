@@ -11,6 +11,9 @@ public enum Feature {
     /// Snapshots with only the changed tables of the catalog, and only the changed tablets of a partition.
     CATALOG_DELTAS(FeatureLevel.LEVEL_4, "An incremental catalog"),
 
+    /// `RowRemoval.storedDeletes`, `ReadDeletes`, and the higher limits of a table's deletes.
+    DELETE_RANGES(FeatureLevel.LEVEL_4, "A DELETE of this size"),
+
     /// `LabelChoice` in renames, recoveries and restores, `SUCCESSION` records, and `isExplicit` of restored copies.
     EXPLICIT_TABLE_REPLACEMENT(FeatureLevel.LEVEL_4, "REPLACE LABELS or KEEP LABELS"),
 

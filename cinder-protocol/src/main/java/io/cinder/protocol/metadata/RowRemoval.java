@@ -13,13 +13,26 @@ import org.jspecify.annotations.Nullable;
 /// @param predicate null if all of their rows are removed
 /// @param excludedTablets those of the recovered partitions that were in the recycle bin at a `DELETE`, which keep
 ///     their rows; empty before feature level 3
+/// @param storedDeletes if not null, this stands for those deletes, and the other components are empty. A list has at
+///     most one such element.
 public record RowRemoval(
-        TransactionSet transactions, @Nullable RowPredicate predicate, List<TabletRange> excludedTablets) {
+        TransactionSet transactions,
+        @Nullable RowPredicate predicate,
+        List<TabletRange> excludedTablets,
+        @Nullable DeleteRange storedDeletes) {
     /// @param endId exclusive
     public record TabletRange(long startId, long endId) {}
 
     public RowRemoval(TransactionSet transactions, @Nullable RowPredicate predicate) {
-        this(transactions, predicate, List.of());
+        this(transactions, predicate, List.of(), null);
+    }
+
+    public static RowRemoval ofDeletes(DeleteRange range) {
+        return new RowRemoval(new TransactionSet(new long[0]), null, List.of(), range);
+    }
+
+    public boolean isRevert() {
+        return predicate == null && storedDeletes == null;
     }
 
     /// Returns those of a table's `removals` that apply to one of its tablets.
@@ -43,6 +56,7 @@ public record RowRemoval(
                 predicate,
                 ids.asRanges().stream()
                         .map(range -> new TabletRange(range.lowerEndpoint(), range.upperEndpoint()))
-                        .toList());
+                        .toList(),
+                storedDeletes);
     }
 }

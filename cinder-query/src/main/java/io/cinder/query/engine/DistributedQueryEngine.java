@@ -40,6 +40,7 @@ import io.cinder.query.routing.ScanAdmission;
 import io.cinder.query.routing.ScanOwner;
 import io.cinder.query.routing.ScanRouter;
 import io.cinder.query.routing.ScanTarget;
+import io.cinder.query.scan.DeleteCache;
 import io.cinder.query.scan.RemovedRowScanner;
 import io.cinder.query.scan.ScanService;
 import io.cinder.query.view.BackgroundScanner;
@@ -95,6 +96,7 @@ public final class DistributedQueryEngine implements QueryEngine {
     private final OverloadControl overloadControl;
     private final CarrierPermits carriers;
     private final ScanRouter router;
+    private final DeleteCache deletes;
     private final ScanService scans;
     private final BackgroundScanner backgroundScanner;
     private final PartitionRowCounter rowCounter;
@@ -120,11 +122,13 @@ public final class DistributedQueryEngine implements QueryEngine {
         admission = new QueryAdmission(config, memoryPool, arbiter);
         carriers = new CarrierPermits(environment.workers().getParallelism(WorkClass.QUERY));
         router = new ScanRouter(loopNode, config.routing(), memoryPool, arbiter::evictUnreadResult, registry);
+        deletes = new DeleteCache(node.environment(), node.coordinator());
         scans = new ScanService(
                 environment,
                 node.clusterEpoch(),
                 node.environment().scheduler(),
                 replicas,
+                deletes,
                 config.scan(),
                 memoryPool,
                 registry);
@@ -200,7 +204,7 @@ public final class DistributedQueryEngine implements QueryEngine {
     }
 
     public RemovedRowFinder getRemovedRowFinder() {
-        return new RemovedRowScanner(memoryPool);
+        return new RemovedRowScanner(memoryPool, deletes);
     }
 
     @Override

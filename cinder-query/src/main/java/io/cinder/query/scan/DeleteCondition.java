@@ -6,10 +6,8 @@ import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCategory;
 import io.cinder.core.error.ErrorCode;
-import io.cinder.protocol.metadata.RowPredicate;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.ExecutionContext;
-import io.cinder.query.plan.RowPredicates;
 import io.cinder.sql.expression.Evaluator;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.ValueLimitException;
@@ -36,11 +34,11 @@ final class DeleteCondition {
     private final SharedMemory memory;
     private final List<Conjunct> conjuncts;
 
-    DeleteCondition(RowPredicate predicate, ExecutionContext context, SharedMemory memory) {
+    DeleteCondition(List<Expression> expressions, ExecutionContext context, SharedMemory memory) {
         this.context = context;
         this.memory = memory;
         // Comparisons of plain columns are the cheapest, and usually exclude most rows.
-        conjuncts = RowPredicates.decodeCondition(predicate).splitConjuncts().stream()
+        conjuncts = expressions.stream()
                 .sorted(Comparator.comparingInt(Expression::computeDepth))
                 .map(Conjunct::new)
                 .toList();

@@ -1,137 +1,124 @@
 package io.cinder.query.scan;
 
-import com.google.common.collect.ArrayListMultimap;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.SetMultimap;
-import com.google.common.primitives.Ints;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.schema.Column;
-import io.cinder.protocol.metadata.RowPredicate;
-import io.cinder.protocol.metadata.RowRemoval;
-import io.cinder.query.memory.MemoryAccount;
-import io.cinder.query.plan.ColumnRange;
-import io.cinder.query.plan.RowPredicates;
-import io.cinder.sql.expression.Expression;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
 
-/// Finds the few rows that each delete by key can match, with one lookup per row for all deletes on a column. One
-/// thread at a time.
-///
-/// A *delete by key* restricts a column to a list of values, as with `customer_id = 7` or `IN`.
+/// Finds the rows that have a key of a delete, with one lookup per row for all deletes on the same columns. Immutable.
 final class DeleteKeyIndex {
-    /// A key with its boxed digest and its entry in the multimap.
-    private static final int KEY_BYTES = 120;
+    private static final int FILTER_BITS_PER_KEY = 32;
+    private static final int MIN_FILTER_BIT_COUNT = 1 << 16;
+    private static final long DIGEST_MASK = -1L << Integer.SIZE;
 
-    private static final int[] NO_ROWS = {};
+    private final List<ParsedRemoval> removals;
+    private final int[] removalIndexes;
 
-    private final Map<Column, ColumnKeys> keysByColumn = new HashMap<>();
-    private final Map<Integer, ColumnKeys> keysByRemovalIndex = new HashMap<>();
+    /// The ordinal of the first key of each of `removalIndexes`.
+    private final int[] startOrdinals;
 
-    private static final class ColumnKeys {
-        private static final int FILTER_INDEX_BITS = 18;
+    /// The upper half of each key's digest, followed by its ordinal. Sorted.
+    private final long[] entries;
 
-        final Column column;
-        final SetMultimap<Long, Integer> removalIndexesByDigest =
-                MultimapBuilder.hashKeys().hashSetValues(1).build();
-        /// Excludes most rows without a lookup.
-        final BitSet filter = new BitSet();
+    /// Excludes most rows without a search.
+    private final BitSet filter;
 
-        ColumnKeys(Column column) {
-            this.column = column;
-        }
+    private final int filterMask;
+    private final long endTransactionId;
 
-        static int computeFilterIndex(long digest) {
-            return (int) ((digest * 0x9E37_79B9_7F4A_7C15L) >>> (Long.SIZE - FILTER_INDEX_BITS));
-        }
-    }
-
-    DeleteKeyIndex(List<RowRemoval> removals, MemoryAccount memory) {
-        for (int index = 0; index < removals.size(); index++) {
-            RowPredicate predicate = removals.get(index).predicate();
-            if (predicate != null) {
-                addDelete(index, predicate, memory);
+    /// @param removalIndexes those of `removals` with the same key columns, ascending
+    DeleteKeyIndex(List<ParsedRemoval> removals, int[] removalIndexes) {
+        this.removals = removals;
+        this.removalIndexes = removalIndexes;
+        startOrdinals = new int[removalIndexes.length];
+        entries = new long
+                [Arrays.stream(removalIndexes)
+                        .map(index -> getKeys(index).getKeyCount())
+                        .sum()];
+        filterMask =
+                2 * Integer.highestOneBit(Math.max(MIN_FILTER_BIT_COUNT, entries.length * (FILTER_BITS_PER_KEY / 2)))
+                        - 1;
+        filter = new BitSet(filterMask + 1);
+        int ordinal = 0;
+        for (int position = 0; position < removalIndexes.length; position++) {
+            startOrdinals[position] = ordinal;
+            DeleteKeys keys = getKeys(removalIndexes[position]);
+            for (int keyIndex = 0; keyIndex < keys.getKeyCount(); keyIndex++, ordinal++) {
+                entries[ordinal] = (keys.getDigest(keyIndex) & DIGEST_MASK) | ordinal;
+                filter.set(getFilterIndex(keys.getDigest(keyIndex)));
             }
         }
+        Arrays.sort(entries);
+        endTransactionId = Arrays.stream(removalIndexes)
+                .mapToObj(index -> removals.get(index).scope().transactions().bounds())
+                .mapToLong(bounds -> bounds.length == 0 ? Long.MIN_VALUE : bounds[bounds.length - 1])
+                .max()
+                .orElseThrow();
     }
 
+    /// Returns whether a delete from `startIndex` until `endIndex` may affect a load from `firstTransactionId` on.
+    boolean mayMatch(int startIndex, int endIndex, long firstTransactionId) {
+        int position = findCeiling(Arrays.binarySearch(removalIndexes, startIndex));
+        return firstTransactionId < endTransactionId
+                && position < removalIndexes.length
+                && removalIndexes[position] < endIndex;
+    }
+
+    /// Adds each row with a key of a delete that `isSelected` to that delete's index in `rowsByRemovalIndex`.
+    ///
     /// @param readColumn returns the first `rowCount` rows of a column
-    Candidates openBatch(Function<Column, ColumnVector> readColumn, int rowCount) {
-        return new Candidates(readColumn, rowCount);
-    }
-
-    /// The rows of one batch that have the key of a delete.
-    final class Candidates {
-        private final Function<Column, ColumnVector> readColumn;
-        private final int rowCount;
-        private final Set<ColumnKeys> probedColumns = new HashSet<>();
-        private final ListMultimap<Integer, Integer> rowsByRemovalIndex = ArrayListMultimap.create();
-
-        private Candidates(Function<Column, ColumnVector> readColumn, int rowCount) {
-            this.readColumn = readColumn;
-            this.rowCount = rowCount;
-        }
-
-        /// Returns an ascending superset of the rows that a removal matches, or null unless it is a delete by key.
-        int @Nullable [] findRows(int removalIndex) {
-            ColumnKeys keys = keysByRemovalIndex.get(removalIndex);
-            if (keys == null) {
-                return null;
-            }
-            if (probedColumns.add(keys)) {
-                probeColumn(keys);
-            }
-            return rowsByRemovalIndex.containsKey(removalIndex)
-                    ? Ints.toArray(rowsByRemovalIndex.get(removalIndex))
-                    : NO_ROWS;
-        }
-
-        private void probeColumn(ColumnKeys keys) {
-            ColumnVector values = readColumn.apply(keys.column);
+    void findRows(
+            Function<Column, ColumnVector> readColumn,
+            int rowCount,
+            IntPredicate isSelected,
+            ListMultimap<Integer, Integer> rowsByRemovalIndex) {
+        List<ColumnVector> columns =
+                getKeys(removalIndexes[0]).getColumns().stream().map(readColumn).toList();
+        long[] digests = new long[rowCount];
+        for (ColumnVector values : columns) {
             for (int row = 0; row < rowCount; row++) {
-                long digest = values.isNull(row) ? 0 : values.getValueDigest(row);
-                if (keys.filter.get(ColumnKeys.computeFilterIndex(digest))) {
-                    for (int removalIndex : keys.removalIndexesByDigest.get(digest)) {
-                        rowsByRemovalIndex.put(removalIndex, row);
-                    }
+                digests[row] = DeleteKeys.extendDigest(digests[row], values, row);
+            }
+        }
+        for (int row = 0; row < rowCount; row++) {
+            if (!filter.get(getFilterIndex(digests[row]))) {
+                continue;
+            }
+            long prefix = digests[row] & DIGEST_MASK;
+            int matchedIndex = -1;
+            for (int entryIndex = findCeiling(Arrays.binarySearch(entries, prefix));
+                    entryIndex < entries.length && (entries[entryIndex] & DIGEST_MASK) == prefix;
+                    entryIndex++) {
+                int ordinal = (int) entries[entryIndex];
+                int position = findCeiling(Arrays.binarySearch(startOrdinals, ordinal + 1)) - 1;
+                int removalIndex = removalIndexes[position];
+                // A list may repeat a key.
+                if (removalIndex != matchedIndex
+                        && isSelected.test(removalIndex)
+                        && getKeys(removalIndex)
+                                .matchesRow(ordinal - startOrdinals[position], columns.getFirst(), row)) {
+                    matchedIndex = removalIndex;
+                    rowsByRemovalIndex.put(removalIndex, row);
                 }
             }
         }
     }
 
-    /// Uses the column with the most values, which is usually the most selective.
-    private void addDelete(int removalIndex, RowPredicate predicate, MemoryAccount memory) {
-        List<Expression> condition = List.of(RowPredicates.decodeCondition(predicate));
-        Column column = null;
-        List<Object> keyValues = List.of();
-        for (int index = 0; index < predicate.columns().size(); index++) {
-            List<Object> points = ColumnRange.deriveRange(condition, index)
-                    .map(ColumnRange::points)
-                    .orElse(List.of());
-            if (points.size() > keyValues.size()) {
-                column = predicate.columns().get(index);
-                keyValues = points;
-            }
-        }
-        if (column == null) {
-            return;
-        }
-        memory.addBytes((long) KEY_BYTES * keyValues.size());
-        ColumnKeys keys = keysByColumn.computeIfAbsent(column, ColumnKeys::new);
-        keysByRemovalIndex.put(removalIndex, keys);
-        ColumnVector vector = ColumnVector.create(column.type(), 1);
-        for (Object value : keyValues) {
-            vector.clear();
-            vector.setObject(0, value);
-            keys.removalIndexesByDigest.put(vector.getValueDigest(0), removalIndex);
-            keys.filter.set(ColumnKeys.computeFilterIndex(vector.getValueDigest(0)));
-        }
+    private DeleteKeys getKeys(int removalIndex) {
+        return requireNonNull(removals.get(removalIndex).keys());
+    }
+
+    private int getFilterIndex(long digest) {
+        return (int) (digest >>> Integer.SIZE) & filterMask;
+    }
+
+    private static int findCeiling(int searchResult) {
+        return searchResult >= 0 ? searchResult : -searchResult - 1;
     }
 }

@@ -1,16 +1,17 @@
 package io.cinder.query.scan;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Multimaps;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Range;
+import com.google.common.primitives.Ints;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
-import io.cinder.protocol.metadata.RowPredicate;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.query.memory.MemoryAccount;
@@ -28,10 +29,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the rows that a list of reverts and deletes removes from a row group. One thread at a time.
@@ -39,40 +41,44 @@ import org.jspecify.annotations.Nullable;
 /// The result depends only on the row group and the list, so scans cache it. A table's list grows at its end, and a
 /// vector for a prefix of it needs only the later removals.
 final class RemovalFilter {
-    private static final int[] NO_ROWS = {};
-
-    /// A removal that applies to the current segment.
-    ///
-    /// @param versionOffsets those of its rows, relative to the segment's first version; null for all rows
-    private record Scope(int removalIndex, @Nullable BitSet versionOffsets) {}
-
-    private final List<RowRemoval> removals;
+    private final RemovalList removals;
     private final ExecutionContext context;
     private final DeleteCondition.SharedMemory conditionMemory;
-    /// Element `n` identifies the first `n` removals.
-    private final long[] prefixHashes;
-    private final Supplier<DeleteKeyIndex> keyIndex;
     private final Map<Integer, DeleteCondition> conditions = new HashMap<>();
     private final Map<Column, ColumnVector> vectors = new HashMap<>();
 
-    RemovalFilter(List<RowRemoval> removals, ExecutionContext context) {
+    private RemovalFilter(RemovalList removals, ExecutionContext context) {
         this.removals = removals;
         this.context = context;
         conditionMemory = new DeleteCondition.SharedMemory(
                 context.memory().openChild(), context.memory().openChild());
-        keyIndex = Suppliers.memoize(() -> new DeleteKeyIndex(removals, context.memory()));
-        prefixHashes = new long[removals.size() + 1];
-        for (int index = 0; index < removals.size(); index++) {
-            prefixHashes[index + 1] = computeHash(prefixHashes[index], removals.get(index));
-        }
     }
 
-    /// Returns filters for the reverts and for the deletes of a snapshot, if it has any. They are separate, because
-    /// each revert changes the first removal of the table.
-    static List<RemovalFilter> createFilters(List<RowRemoval> removals, ExecutionContext context) {
-        return Multimaps.index(removals, removal -> removal.predicate() == null).asMap().values().stream()
-                .map(group -> new RemovalFilter(List.copyOf(group), context))
-                .toList();
+    /// Returns filters for the reverts, the named deletes and the other deletes of a snapshot, if it has any. They are
+    /// separate, because each revert changes the first removal of the table.
+    ///
+    /// @param storedDeletes what the [DeleteCache] has returned for `removals`
+    static List<RemovalFilter> createFilters(
+            List<RowRemoval> removals, RemovalList storedDeletes, ExecutionContext context) {
+        List<RemovalFilter> filters = new ArrayList<>();
+        List<ParsedRemoval> reverts = new ArrayList<>();
+        List<ParsedRemoval> deletes = new ArrayList<>();
+        for (RowRemoval removal : removals) {
+            if (removal.storedDeletes() != null) {
+                checkArgument(storedDeletes.size() > 0, "Unresolved storedDeletes=%s", removal.storedDeletes());
+                filters.add(new RemovalFilter(storedDeletes, context));
+            } else {
+                ParsedRemoval parsed = ParsedRemoval.parseRemoval(removal);
+                context.memory().addBytes(parsed.memoryBytes());
+                (removal.isRevert() ? reverts : deletes).add(parsed);
+            }
+        }
+        for (List<ParsedRemoval> group : List.of(reverts, deletes)) {
+            if (!group.isEmpty()) {
+                filters.add(new RemovalFilter(RemovalList.of(group), context));
+            }
+        }
+        return filters;
     }
 
     /// The rows that the first `removalCount` removals remove.
@@ -81,7 +87,8 @@ final class RemovalFilter {
     }
 
     boolean isPrefix(Result result) {
-        return result.removalCount() <= removals.size() && prefixHashes[result.removalCount()] == result.prefixHash();
+        return result.removalCount() <= removals.size()
+                && removals.prefixHashes()[result.removalCount()] == result.prefixHash();
     }
 
     boolean isComplete(Result result) {
@@ -90,60 +97,58 @@ final class RemovalFilter {
 
     /// Starts to apply the removals after `prefix` to a row group. It blocks.
     ///
-    /// @param tabletId null if all removals apply to the tablet
     /// @param transactionIds encloses those of `segment`
     Evaluation startEvaluation(
-            @Nullable TabletId tabletId,
-            Segment segment,
-            Range<TransactionId> transactionIds,
-            int rowGroupIndex,
-            Result prefix) {
-        List<Scope> scopes = new ArrayList<>();
-        // Most segments lie entirely before or after a removal, and need no read of their version table.
-        Supplier<List<SegmentVersion>> versions = Suppliers.memoize(segment::readVersions);
-        for (int index = prefix.removalCount(); index < removals.size(); index++) {
-            TransactionSet transactions = removals.get(index).transactions();
-            if (tabletId != null && !removals.get(index).appliesToTablet(tabletId)) {
-                continue;
-            }
-            if (!transactions.isUniformBetween(transactionIds.lowerEndpoint(), transactionIds.upperEndpoint())) {
-                var offsets = new BitSet();
-                for (SegmentVersion entry : versions.get()) {
-                    offsets.set(
-                            Math.toIntExact(entry.version() - segment.getMinVersion()),
-                            transactions.contains(entry.transactionId()));
-                }
-                if (!offsets.isEmpty()) {
-                    scopes.add(new Scope(index, offsets));
-                }
-            } else if (transactions.contains(transactionIds.lowerEndpoint())) {
-                scopes.add(new Scope(index, null));
-            }
-        }
-        return new Evaluation(scopes, segment.getMinVersion(), segment.getRowCount(rowGroupIndex), prefix.vector());
+            TabletId tabletId, Segment segment, Range<TransactionId> transactionIds, int rowGroupIndex, Result prefix) {
+        return new Evaluation(tabletId, segment, transactionIds, segment.getRowCount(rowGroupIndex), prefix);
     }
 
     /// Applies removals to one row group, a batch at a time, so that a scan can yield between batches.
     final class Evaluation {
-        private final List<Scope> scopes;
+        private final TabletId tabletId;
+        private final Range<TransactionId> transactionIds;
         private final long minVersion;
+        private final Supplier<Map<Long, TransactionId>> transactionsByVersion;
         private final int rowCount;
+        private final int startIndex;
+        private final int[] unkeyedIndexes;
+        private final List<DeleteKeyIndex> keyIndexes;
+
+        /// The versions that a removal affects, relative to `minVersion`, if it affects only some.
+        private final Map<Integer, BitSet> versionOffsetsByIndex = new HashMap<>();
+
         private DeleteVector vector;
         private int nextRow;
 
-        private Evaluation(List<Scope> scopes, long minVersion, int rowCount, DeleteVector vector) {
-            this.scopes = scopes;
-            this.minVersion = minVersion;
+        private Evaluation(
+                TabletId tabletId, Segment segment, Range<TransactionId> transactionIds, int rowCount, Result prefix) {
+            this.tabletId = tabletId;
+            this.transactionIds = transactionIds;
             this.rowCount = rowCount;
-            this.vector = vector;
+            minVersion = segment.getMinVersion();
+            // Most segments lie entirely before or after a removal, and need no read of their version table.
+            transactionsByVersion = Suppliers.memoize(() -> segment.readVersions().stream()
+                    .collect(Collectors.toMap(SegmentVersion::version, SegmentVersion::transactionId)));
+            startIndex = prefix.removalCount();
+            vector = prefix.vector();
+            unkeyedIndexes = Arrays.stream(removals.unkeyedIndexes())
+                    .filter(this::isInScope)
+                    .toArray();
+            keyIndexes = removals.keyIndexes().get().stream()
+                    .filter(index -> index.mayMatch(
+                            startIndex,
+                            removals.size(),
+                            transactionIds.lowerEndpoint().value()))
+                    .toList();
         }
 
         /// Returns the result for all removals, or null if further batches remain. It blocks.
         @Nullable
         Result evaluateNextBatch(Function<Column, ColumnChunk> readChunk) {
             int startRow = nextRow;
-            nextRow = scopes.isEmpty() ? rowCount : Math.min(rowCount, startRow + Operator.BATCH_ROW_COUNT);
-            if (!scopes.isEmpty()) {
+            boolean hasWork = unkeyedIndexes.length > 0 || !keyIndexes.isEmpty();
+            nextRow = hasWork ? Math.min(rowCount, startRow + Operator.BATCH_ROW_COUNT) : rowCount;
+            if (hasWork) {
                 Set<Column> decodedColumns = new HashSet<>();
                 evaluateBatch(startRow, column -> {
                     ColumnVector values = vectors.computeIfAbsent(column, RemovalFilter.this::createVector);
@@ -153,58 +158,77 @@ final class RemovalFilter {
                     return values;
                 });
             }
-            return nextRow < rowCount ? null : new Result(removals.size(), prefixHashes[removals.size()], vector);
+            return nextRow < rowCount
+                    ? null
+                    : new Result(removals.size(), removals.prefixHashes()[removals.size()], vector);
         }
 
         private void evaluateBatch(int startRow, Function<Column, ColumnVector> readColumn) {
             int[] allRows = Vectors.createRange(0, nextRow - startRow);
-            DeleteKeyIndex.Candidates candidates = keyIndex.get().openBatch(readColumn, allRows.length);
             var removedRows = new BitSet();
-            for (Scope scope : scopes) {
-                int[] rows = Objects.requireNonNullElse(candidates.findRows(scope.removalIndex()), allRows);
-                for (int row : rows.length == 0 ? NO_ROWS : selectRemovedRows(scope, rows, readColumn)) {
-                    removedRows.set(startRow + row);
-                }
+            IntConsumer removeRow = row -> removedRows.set(startRow + row);
+            for (int index : unkeyedIndexes) {
+                Arrays.stream(selectRemovedRows(index, allRows, readColumn)).forEach(removeRow);
             }
+            ListMultimap<Integer, Integer> rowsByIndex = ArrayListMultimap.create();
+            keyIndexes.forEach(index -> index.findRows(readColumn, allRows.length, this::isInScope, rowsByIndex));
+            rowsByIndex
+                    .asMap()
+                    .forEach((index, rows) -> Arrays.stream(selectRemovedRows(index, Ints.toArray(rows), readColumn))
+                            .forEach(removeRow));
             vector = vector.addRows(removedRows.stream().toArray());
         }
 
-        private int[] selectRemovedRows(Scope scope, int[] candidateRows, Function<Column, ColumnVector> readColumn) {
+        /// Returns whether the removal is still to be applied, and affects a load of the segment.
+        private boolean isInScope(int index) {
+            if (index < startIndex || index >= removals.size()) {
+                return false;
+            }
+            RowRemoval scope = removals.removals().get(index).scope();
+            if (!scope.appliesToTablet(tabletId)) {
+                return false;
+            }
+            BitSet offsets = findVersionOffsets(index);
+            return offsets == null ? scope.transactions().contains(transactionIds.lowerEndpoint()) : !offsets.isEmpty();
+        }
+
+        /// Returns null if the removal affects all loads of the segment, or none.
+        private @Nullable BitSet findVersionOffsets(int index) {
+            TransactionSet transactions = removals.removals().get(index).scope().transactions();
+            if (transactions.isUniformBetween(transactionIds.lowerEndpoint(), transactionIds.upperEndpoint())) {
+                return null;
+            }
+            return versionOffsetsByIndex.computeIfAbsent(index, _ -> {
+                var offsets = new BitSet();
+                transactionsByVersion
+                        .get()
+                        .forEach((version, id) ->
+                                offsets.set(Math.toIntExact(version - minVersion), transactions.contains(id)));
+                return offsets;
+            });
+        }
+
+        private int[] selectRemovedRows(int index, int[] candidateRows, Function<Column, ColumnVector> readColumn) {
             int[] rows = candidateRows;
-            BitSet offsets = scope.versionOffsets();
+            BitSet offsets = findVersionOffsets(index);
             if (offsets != null) {
                 long[] versions = ((LongVector) readColumn.apply(Segment.VERSION_COLUMN)).getValues();
                 rows = Arrays.stream(rows)
                         .filter(row -> offsets.get((int) (versions[row] - minVersion)))
                         .toArray();
             }
-            RowPredicate predicate = removals.get(scope.removalIndex()).predicate();
-            if (predicate == null || rows.length == 0) {
+            ParsedRemoval removal = removals.removals().get(index);
+            if (removal.conjuncts().isEmpty() || rows.length == 0) {
                 return rows;
             }
             return conditions
-                    .computeIfAbsent(
-                            scope.removalIndex(), _ -> new DeleteCondition(predicate, context, conditionMemory))
-                    .selectMatches(predicate.columns().stream().map(readColumn).toList(), rows);
+                    .computeIfAbsent(index, _ -> new DeleteCondition(removal.conjuncts(), context, conditionMemory))
+                    .selectMatches(removal.columns().stream().map(readColumn).toList(), rows);
         }
     }
 
     private ColumnVector createVector(Column column) {
         context.memory().addBytes(MemoryAccount.getVectorBytes(column.type(), Operator.BATCH_ROW_COUNT));
         return ColumnVector.create(column.type(), 0);
-    }
-
-    private static long computeHash(long prefixHash, RowRemoval removal) {
-        HashStream64 hash = Hashing.xxh3_64()
-                .hashStream()
-                .putLong(prefixHash)
-                .putLongArray(removal.transactions().bounds());
-        RowPredicate predicate = removal.predicate();
-        if (predicate != null) {
-            hash.putByteArray(predicate.expression());
-            predicate.columns().forEach(column -> hash.putInt(column.id()));
-        }
-        removal.excludedTablets().forEach(range -> hash.putLong(range.startId()).putLong(range.endId()));
-        return hash.putInt(removal.excludedTablets().size()).getAsLong();
     }
 }

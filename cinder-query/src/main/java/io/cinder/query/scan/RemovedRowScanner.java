@@ -1,6 +1,7 @@
 package io.cinder.query.scan;
 
 import com.google.common.collect.Range;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.metadata.RowRemoval;
@@ -14,21 +15,40 @@ import io.cinder.storage.segment.Segment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /// Gives a purge the rows that scans skip. It bypasses the chunk cache.
-public record RemovedRowScanner(QueryMemoryPool memoryPool) implements RemovedRowFinder {
+public record RemovedRowScanner(QueryMemoryPool memoryPool, DeleteCache deletes) implements RemovedRowFinder {
     @Override
-    public Map<Integer, DeleteVector> findRemovedRows(
-            Segment segment, List<RowRemoval> removals, Runnable checkActive) {
+    public CompletableFuture<SegmentCheck> resolveRemovals(TabletId tabletId, List<RowRemoval> removals) {
+        return deletes.loadDeletes(removals, deletes.getScheduler())
+                .thenApply(storedDeletes -> (segment, checkActive) ->
+                        findRemovedRows(tabletId, segment, removals, storedDeletes, checkActive));
+    }
+
+    private Map<Integer, DeleteVector> findRemovedRows(
+            TabletId tabletId,
+            Segment segment,
+            List<RowRemoval> removals,
+            RemovalList storedDeletes,
+            Runnable checkActive) {
+        if (removals.isEmpty()) {
+            return Map.of();
+        }
         MemoryAccount memory = memoryPool.openAccount("a purge");
         try {
-            var filter = new RemovalFilter(removals, new ExecutionContext(memory, checkActive));
             Range<TransactionId> transactionIds = segment.readTransactionRange();
             Map<Integer, DeleteVector> removedRows = new HashMap<>();
-            for (int index = 0; index < segment.getRowGroupCount(); index++) {
-                DeleteVector rows = scanRowGroup(segment, transactionIds, index, filter);
-                if (!rows.isEmpty()) {
-                    removedRows.put(index, rows);
+            for (RemovalFilter filter :
+                    RemovalFilter.createFilters(removals, storedDeletes, new ExecutionContext(memory, checkActive))) {
+                for (int index = 0; index < segment.getRowGroupCount(); index++) {
+                    // An empty prefix that starts with the rows of the earlier filters.
+                    var start = new RemovalFilter.Result(0, 0, removedRows.getOrDefault(index, DeleteVector.EMPTY));
+                    DeleteVector rows = finishEvaluation(
+                            filter.startEvaluation(tabletId, segment, transactionIds, index, start), segment, index);
+                    if (!rows.isEmpty()) {
+                        removedRows.put(index, rows);
+                    }
                 }
             }
             return removedRows;
@@ -37,11 +57,9 @@ public record RemovedRowScanner(QueryMemoryPool memoryPool) implements RemovedRo
         }
     }
 
-    private static DeleteVector scanRowGroup(
-            Segment segment, Range<TransactionId> transactionIds, int rowGroupIndex, RemovalFilter filter) {
+    private static DeleteVector finishEvaluation(
+            RemovalFilter.Evaluation evaluation, Segment segment, int rowGroupIndex) {
         Map<Column, ColumnChunk> chunks = new HashMap<>();
-        RemovalFilter.Evaluation evaluation =
-                filter.startEvaluation(null, segment, transactionIds, rowGroupIndex, RemovalFilter.Result.NONE);
         RemovalFilter.Result result = null;
         while (result == null) {
             result = evaluation.evaluateNextBatch(

@@ -117,6 +117,10 @@ final class RowGroupQueue {
             return selector.getTopValueFilter();
         }
 
+        RemovalList getStoredDeletes() {
+            return selector.getStoredDeletes();
+        }
+
         /// Returns the workers in which [#takeRowGroup] belongs.
         Workers getWorkers() {
             return disk.workers();

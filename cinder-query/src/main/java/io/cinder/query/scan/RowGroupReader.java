@@ -63,12 +63,16 @@ final class RowGroupReader {
     private @Nullable Segment transactionSegment;
     private Map<Long, TransactionId> transactionsByVersion = Map.of();
 
-    RowGroupReader(PlanNode.TabletScan scan, @Nullable TopValueFilter topValues, ExecutionContext context) {
+    RowGroupReader(
+            PlanNode.TabletScan scan,
+            @Nullable TopValueFilter topValues,
+            RemovalList storedDeletes,
+            ExecutionContext context) {
         this.topValues = topValues;
         columns = new ArrayList<>(scan.columns());
         transactionColumnIndex = columns.indexOf(PlanNode.TabletScan.TRANSACTION_COLUMN);
         Collections.replaceAll(columns, PlanNode.TabletScan.TRANSACTION_COLUMN, Segment.VERSION_COLUMN);
-        removalFilters = RemovalFilter.createFilters(scan.removals(), context);
+        removalFilters = RemovalFilter.createFilters(scan.removals(), storedDeletes, context);
         columns.add(Segment.VERSION_COLUMN);
         List<Expression> others = new ArrayList<>();
         for (Expression condition : scan.conditions()) {

@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class RowGroupSelector {
     private final PlanNode.TabletScan scan;
     private final @Nullable TopValueFilter topValues;
+    private final RemovalList storedDeletes;
     private final long snapshotPosition;
     private final List<KeyRange> ranges;
     private final Map<List<Integer>, Optional<long[]>> hashesByColumnIds = new ConcurrentHashMap<>();
 
-    RowGroupSelector(PlanNode fragment, int clusterEpoch) {
+    RowGroupSelector(PlanNode fragment, int clusterEpoch, RemovalList storedDeletes) {
+        this.storedDeletes = storedDeletes;
         scan = PlanNode.Gather.findScan(fragment);
         topValues = TopValueFilter.create(fragment);
         snapshotPosition = SnapshotPositions.computePosition(clusterEpoch, scan.snapshotIndex());
@@ -35,6 +37,10 @@ final class RowGroupSelector {
     @Nullable
     TopValueFilter getTopValueFilter() {
         return topValues;
+    }
+
+    RemovalList getStoredDeletes() {
+        return storedDeletes;
     }
 
     /// Returns tablets or segments, which are listed from the oldest, in the order in which to read them.

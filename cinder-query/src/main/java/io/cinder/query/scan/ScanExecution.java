@@ -90,8 +90,16 @@ final class ScanExecution {
         this.executionId = environment.random().nextLong();
     }
 
-    CompletableFuture<Page> start(ChunkCache cache) {
-        currentPage = snapshots.openSnapshots(environment.scheduler(), request).thenCompose(tablets -> {
+    CompletableFuture<Page> start(ChunkCache cache, DeleteCache deletes) {
+        currentPage = deletes.loadDeletes(
+                        PlanNode.Gather.findScan(request.fragment()).removals(), environment.scheduler())
+                .thenCompose(storedDeletes -> openTablets(cache, storedDeletes));
+        return currentPage;
+    }
+
+    private CompletableFuture<Page> openTablets(ChunkCache cache, RemovalList storedDeletes) {
+        checkOpen();
+        return snapshots.openSnapshots(environment.scheduler(), request).thenCompose(tablets -> {
             checkOpen();
             startNanos = environment.scheduler().getNanoTime();
             reserveBroadcastRows();
@@ -99,12 +107,11 @@ final class ScanExecution {
                     tablets,
                     workers.getNodeWorkers(),
                     cache,
-                    new RowGroupSelector(request.fragment(), request.clusterEpoch()),
+                    new RowGroupSelector(request.fragment(), request.clusterEpoch(), storedDeletes),
                     memory);
             tasks.add(createTask());
             return computePage(request.maxPageBytes());
         });
-        return currentPage;
     }
 
     QueryUsage getUsage() {

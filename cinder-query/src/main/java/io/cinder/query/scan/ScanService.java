@@ -36,6 +36,7 @@ public final class ScanService {
     private final int clusterEpoch;
     private final Scheduler storageScheduler;
     private final ReplicaReader replicas;
+    private final DeleteCache deletes;
     private final ScanConfig config;
     private final QueryMemoryPool memoryPool;
     private final ChunkCache cache;
@@ -49,6 +50,7 @@ public final class ScanService {
             int clusterEpoch,
             Scheduler storageScheduler,
             ReplicaReader replicas,
+            DeleteCache deletes,
             ScanConfig config,
             QueryMemoryPool memoryPool,
             PrometheusRegistry registry) {
@@ -56,6 +58,7 @@ public final class ScanService {
         this.clusterEpoch = clusterEpoch;
         this.storageScheduler = storageScheduler;
         this.replicas = replicas;
+        this.deletes = deletes;
         this.config = config;
         this.memoryPool = memoryPool;
         workers = new ScanWorkers(environment, config);
@@ -137,7 +140,7 @@ public final class ScanService {
                 execution,
                 environment.scheduler().getNanoTime() + request.timeout().toNanos());
         openScanCount.inc();
-        return closeAfterLastPage(request.scanId(), execution.start(cache));
+        return closeAfterLastPage(request.scanId(), execution.start(cache, deletes));
     }
 
     private CompletableFuture<Page> continueScan(ScanRequest.Continue request) {

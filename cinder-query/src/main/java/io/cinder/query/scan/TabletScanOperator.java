@@ -21,7 +21,7 @@ final class TabletScanOperator implements Operator {
         this.scan = scan;
         this.cursor = cursor;
         this.context = context;
-        this.reader = new RowGroupReader(scan, cursor.getTopValueFilter(), context);
+        this.reader = new RowGroupReader(scan, cursor.getTopValueFilter(), cursor.getStoredDeletes(), context);
     }
 
     @Override

@@ -98,7 +98,8 @@ class ChunkCacheTest {
                 List.of(new OpenTablet(new ScanRequest.TabletVersion(new TabletId(1), 1, false), snapshot)),
                 new Simulation(1).addProcess("node").getEnvironment().workers(),
                 cache,
-                new RowGroupSelector(new PlanNode.TabletScan(SCHEMA.columns(), List.of(), List.of(), 1), 0),
+                new RowGroupSelector(
+                        new PlanNode.TabletScan(SCHEMA.columns(), List.of(), List.of(), 1), 0, RemovalList.EMPTY),
                 memory);
         RowGroupQueue.Cursor cursor = queue.openCursor();
         assertThat(cursor.takeRowGroup() != null).isTrue();

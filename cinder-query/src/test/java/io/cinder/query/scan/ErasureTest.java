@@ -10,6 +10,7 @@ import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryShare;
+import io.cinder.core.runtime.Environment;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
@@ -215,10 +216,12 @@ class ErasureTest {
 
     private static Map<Integer, DeleteVector> findRemovedRows(
             Segment segment, List<RowRemoval> removals, long maxQueryBytes) {
-        MemoryPool pool =
-                new Simulation(1).addProcess("node").getEnvironment().memory().getPool(MemoryShare.QUERY);
-        return new RemovedRowScanner(new QueryMemoryPool(pool, maxQueryBytes))
-                .findRemovedRows(segment, removals, () -> {});
+        Environment environment = new Simulation(1).addProcess("node").getEnvironment();
+        MemoryPool pool = environment.memory().getPool(MemoryShare.QUERY);
+        return new RemovedRowScanner(new QueryMemoryPool(pool, maxQueryBytes), new DeleteCache(environment, null))
+                .resolveRemovals(new TabletId(1), removals)
+                .resultNow()
+                .findRemovedRows(segment, () -> {});
     }
 
     private static Segment eraseRows(Segment segment, RowRemoval removal) throws IOException {
@@ -253,7 +256,7 @@ class ErasureTest {
 
     private static BitSet selectRowGroups(Segment segment, long snapshotIndex) {
         var scan = new PlanNode.TabletScan(SCHEMA.columns(), List.of(), List.of(), snapshotIndex);
-        return new RowGroupSelector(scan, 0)
+        return new RowGroupSelector(scan, 0, RemovalList.EMPTY)
                 .selectRowGroups(segment, new ScanRequest.TabletVersion(new TabletId(1), 3, false));
     }
 }

@@ -196,11 +196,11 @@ record RowDeleter(QueryExecutor queries, StatementContext context) {
         Expression condition =
                 ExpressionParser.parseCondition(text, new SourceTable(databaseName, table.getName(), columns), binder);
         RowPredicate predicate = RowPredicates.encodeCondition(condition, columns);
-        if (predicate.expression().length > DeleteRows.MAX_REMOVAL_BYTES) {
+        if (predicate.expression().length > DeleteRows.MAX_CONDITION_BYTES) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The condition has sizeBytes=%d, but the limit is %d"
-                            .formatted(predicate.expression().length, DeleteRows.MAX_REMOVAL_BYTES));
+                            .formatted(predicate.expression().length, DeleteRows.MAX_CONDITION_BYTES));
         }
         return predicate;
     }

@@ -43,6 +43,16 @@ public record ReplicaEraser(
     CompletableFuture<Boolean> eraseRows(
             Replica replica, ReadPurgeScope.Scope tableScope, Runnable beforeErasure, Runnable checkActive) {
         ReadPurgeScope.Scope scope = tableScope.restrictToTablet(replica.getTabletId());
+        return finder.resolveRemovals(replica.getTabletId(), scope.removals())
+                .thenCompose(check -> replaceRowsets(replica, scope, check, beforeErasure, checkActive));
+    }
+
+    private CompletableFuture<Boolean> replaceRowsets(
+            Replica replica,
+            ReadPurgeScope.Scope scope,
+            RemovedRowFinder.SegmentCheck check,
+            Runnable beforeErasure,
+            Runnable checkActive) {
         CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
         if (replica.isRemoved()) {
             return result;
@@ -58,7 +68,7 @@ public record ReplicaEraser(
                 .toList());
         for (Rowset rowset : replica.getRowsets()) {
             result = result.thenCompose(
-                    hasErased -> replaceRowset(replica, schema, rowset, scope, beforeErasure, checkActive)
+                    hasErased -> replaceRowset(replica, schema, rowset, scope, check, beforeErasure, checkActive)
                             .thenApply(isReplaced -> hasErased || isReplaced));
         }
         return result.whenComplete((_, _) -> lease.close());
@@ -69,13 +79,14 @@ public record ReplicaEraser(
             TableSchema schema,
             Rowset rowset,
             ReadPurgeScope.Scope scope,
+            RemovedRowFinder.SegmentCheck check,
             Runnable beforeErasure,
             Runnable checkActive) {
         SegmentFileWriter writer = segments.getDisk(rowset).createWriter();
         return segments.readEntries(
                         WorkClass.BACKGROUND,
                         List.of(rowset),
-                        () -> rewriteSegments(schema, rowset, scope, writer, checkActive))
+                        () -> rewriteSegments(schema, rowset, scope, check, writer, checkActive))
                 .thenApply(rewritten -> {
                     boolean isReplaced = !rewritten.equals(rowset.getSegments());
                     if (isReplaced) {
@@ -97,6 +108,7 @@ public record ReplicaEraser(
             TableSchema schema,
             Rowset rowset,
             ReadPurgeScope.Scope scope,
+            RemovedRowFinder.SegmentCheck check,
             SegmentFileWriter writer,
             Runnable checkActive)
             throws IOException {
@@ -105,8 +117,7 @@ public record ReplicaEraser(
         boolean rewritesAll = rowset.getLoadTransactionId() != null
                 && inputs.stream()
                         .anyMatch(input -> input.hasDroppedColumn(schema)
-                                || !finder.findRemovedRows(input, scope.removals(), checkActive)
-                                        .isEmpty());
+                                || !check.findRemovedRows(input, checkActive).isEmpty());
         if (rowset.getLoadTransactionId() != null && !rewritesAll) {
             return rowset.getSegments();
         }
@@ -114,7 +125,7 @@ public record ReplicaEraser(
         var outputs = new ArrayList<>(rowset.getSegments());
         for (int index = 0; index < inputs.size(); index++) {
             Segment input = inputs.get(index);
-            Map<Integer, DeleteVector> removedRows = finder.findRemovedRows(input, scope.removals(), checkActive);
+            Map<Integer, DeleteVector> removedRows = check.findRemovedRows(input, checkActive);
             // No removal names the rows that a new epoch has discarded, but a resent load may have the same values.
             boolean hasHiddenRows = scope.epoch() > 0
                     && input.readVersions().stream()
