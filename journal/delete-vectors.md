@@ -31,12 +31,24 @@ CPU ms per query, on four nodes that shared four cores of a busy machine. The tw
 
 A ratio below 1 is noise. The cost of the first scan was not measured separately.
 
-## The limit of 256 stays
+## Lifting the limit of 256
 
-It was to go if snapshots stayed small, and they would not. Every scan request carries all removals of its table, and each
-`DELETE` resends the whole list to every node. Up to the size limit of 512 KiB, a query on 240 nodes would send 120 MB. Each
-delete also lists the transactions that were open at its commit, which are hundreds at the peak rate. And deletes without
-listed keys still cost the first scan 9 ns per row each.
+Every scan request carried all removals of its table, and each `DELETE` resent the whole list to every node. At the limit of
+512 KiB, a query on 240 nodes would have sent 120 MB, and one day's 10,000 UUIDs did not fit.
 
-Lifting the limit needs removals that nodes receive once and that scans name by a number, and merges that drop removed rows.
-Until then, one `DELETE` with `IN` takes thousands of keys at the scan cost of one.
+Snapshots, scans, purges, backups and view repairs now carry one `DeleteRange`: the sequence numbers of the first and the last
+delete. A node reads the deletes that it lacks from the leader, in pages of 1 MiB, and parses them once.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who supplies a missing delete? | The leader | The query's node: a restarted replica would get up to 64 MiB in one scan request |
+| A delete of the range has been released | The scan fails with a retryable error | Skipping it: a replica that has not yet learned of a forced drop would return deleted rows |
+| Expiry releases the oldest deletes while queries run | A node keeps its previous copy too | Failing those queries, once a day |
+| A key list of 10,000 values | Its values are compared exactly from a vector, and leave the condition | Compiling it in each scan task, at about 1 MB each; digests alone, which collide at 10^13 rows |
+| `store_id = 1 AND receipt_id = ...`, thousands of times | One key of both columns | One column, which made each row of that store a candidate for every delete |
+
+`IN (SELECT ...)` is replaced by its values before the condition is stored, so a later change of that table changes nothing.
+
+**Merges still keep deleted rows.** Dropping them would not release a delete, which needs every replica's confirmation, as in a
+purge. And 10,000 customers a day are in nearly every large segment, so an automatic purge would rewrite the whole table each time.
+Deletes without listed keys still cost the first scan of a row group 9 ns per row each.

@@ -16,6 +16,7 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.coordinator.CoordinatorClient;
 import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
+import io.cinder.protocol.correction.ReadDeletes;
 import io.cinder.protocol.ddl.CreateDatabase;
 import io.cinder.protocol.ddl.CreateTable;
 import io.cinder.protocol.membership.FeatureLevel;
@@ -23,7 +24,9 @@ import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.membership.ListCoordinators.CoordinatorStatus;
 import io.cinder.protocol.metadata.CachingMetadataClient;
 import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.DeleteRange;
 import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TableSnapshot;
@@ -175,6 +178,25 @@ final class CoordinatorFixture {
 
     long[] readVersions(TableDescriptor table, long partitionKey) {
         return readTable(table).partitions().get(partitionKey).tabletVersions();
+    }
+
+    /// Returns the removals of `snapshot`, with the deletes that it only names.
+    List<RowRemoval> resolveRemovals(TableSnapshot snapshot) {
+        List<RowRemoval> removals = new ArrayList<>();
+        for (RowRemoval removal : snapshot.removals()) {
+            DeleteRange range = removal.storedDeletes();
+            if (range == null) {
+                removals.add(removal);
+                continue;
+            }
+            for (long number = 0; number < range.lastNumber(); ) {
+                List<ReadDeletes.Delete> page =
+                        call(new ReadDeletes(range, number)).deletes();
+                page.forEach(delete -> removals.add(delete.removal()));
+                number = page.getLast().sequenceNumber();
+            }
+        }
+        return removals;
     }
 
     GetLabelState.Response readLabel(TableDescriptor table, String label) {

@@ -15,6 +15,7 @@ import io.cinder.protocol.correction.DeleteRows;
 import io.cinder.protocol.correction.EarlierSnapshots;
 import io.cinder.protocol.correction.FindUncountedDelete;
 import io.cinder.protocol.correction.PurgeHistory;
+import io.cinder.protocol.correction.ReadDeletes;
 import io.cinder.protocol.correction.RevertLoads;
 import io.cinder.protocol.correction.ScanLabels;
 import io.cinder.protocol.correction.SnapshotPoint;
@@ -26,6 +27,7 @@ import io.cinder.protocol.ddl.RecoverEntry;
 import io.cinder.protocol.ddl.RenameTable;
 import io.cinder.protocol.ddl.TruncateTable;
 import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.metadata.DeleteRange;
 import io.cinder.protocol.metadata.RowPredicate;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.TableDescriptor;
@@ -49,8 +51,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CorrectionTest {
-    private final CoordinatorFixture cluster = new CoordinatorFixture(3);
-    private final TableDescriptor table = cluster.createTable("sales", 3);
+    private CoordinatorFixture cluster = new CoordinatorFixture(3);
+    private TableDescriptor table = cluster.createTable("sales", 3);
 
     @Test
     void reportsRemovedDataOnlyForRevertedLabel() {
@@ -62,8 +64,8 @@ class CorrectionTest {
 
         assertThat(cluster.readLabel(table, "bad").load().dataRemoved()).isTrue();
         assertThat(cluster.readLabel(table, "good").load().dataRemoved()).isFalse();
-        TransactionSet reverted =
-                Iterables.getOnlyElement(cluster.readTable(table).removals()).transactions();
+        TransactionSet reverted = Iterables.getOnlyElement(cluster.resolveRemovals(cluster.readTable(table)))
+                .transactions();
         assertThat(Stream.of(bad, good).map(CommitTransaction::transactionId).filter(reverted::contains))
                 .containsExactly(bad.transactionId());
     }
@@ -137,7 +139,7 @@ class CorrectionTest {
         cluster.call(new RenameTable(cluster.createRequestId(), "retail", "other", "sales", false));
 
         cluster.assertRefused(createDelete(null, "a").withMatchedLoads(loads), ErrorCode.TRANSACTION_ABORTED);
-        assertThat(cluster.readTable(table).removals()).isEmpty();
+        assertThat(cluster.resolveRemovals(cluster.readTable(table))).isEmpty();
     }
 
     @Test
@@ -156,12 +158,13 @@ class CorrectionTest {
 
     @Test
     void acceptsRemovalsUpToTheSizeThatLevel2Accepts() {
+        startAtLevel3();
         record Level2Removal(
                 TransactionSet transactions, @Nullable RowPredicate predicate) {}
         cluster.commitLoad(table, "first", 0);
         int conditionBytes = 100_000;
         cluster.call(createDelete(null, "a".repeat(conditionBytes)));
-        RowRemoval first = Iterables.getOnlyElement(cluster.readTable(table).removals());
+        RowRemoval first = Iterables.getOnlyElement(cluster.resolveRemovals(cluster.readTable(table)));
         int overheadBytes = RecordCodec.of(Level2Removal.class)
                         .encode(new Level2Removal(first.transactions(), first.predicate()))
                         .length
@@ -170,7 +173,7 @@ class CorrectionTest {
 
         cluster.assertRefused(createDelete(null, "b".repeat(freeBytes + 1)), ErrorCode.LIMIT_EXCEEDED);
         cluster.call(createDelete(null, "b".repeat(freeBytes)));
-        assertThat(cluster.readTable(table).removals()).hasSize(2);
+        assertThat(cluster.resolveRemovals(cluster.readTable(table))).hasSize(2);
     }
 
     @Test
@@ -207,8 +210,8 @@ class CorrectionTest {
         cluster.assertRefused(createDelete("erase", "b"), ErrorCode.LABEL_CONFLICT);
         cluster.assertRefused(createDelete("later", "a"), ErrorCode.LABEL_CONFLICT);
 
-        TransactionSet affected =
-                Iterables.getOnlyElement(cluster.readTable(table).removals()).transactions();
+        TransactionSet affected = Iterables.getOnlyElement(cluster.resolveRemovals(cluster.readTable(table)))
+                .transactions();
         assertThat(Stream.of(running, earlier, later)
                         .map(CommitTransaction::transactionId)
                         .filter(affected::contains))
@@ -228,7 +231,31 @@ class CorrectionTest {
     }
 
     @Test
-    void limitsDeletesUntilTheirPartitionsAreRemoved() {
+    void namesDeletesOfAnyCountAndLimitsTheirSize() {
+        cluster.commitLoad(table, "first", 0);
+        IntStream.range(0, 300).forEach(_ -> cluster.call(createDelete(null, "a")));
+        String largeCondition = "b".repeat(DeleteRows.MAX_CONDITION_BYTES);
+        IntStream.range(0, 7).forEach(_ -> cluster.call(createDelete(null, largeCondition)));
+        cluster.group.electReloadedLeader();
+        cluster.assertRefused(createDelete(null, largeCondition), ErrorCode.LIMIT_EXCEEDED);
+        TableSnapshot snapshot = cluster.readTable(table);
+        DeleteRange range = Iterables.getOnlyElement(snapshot.removals()).storedDeletes();
+        assertThat(cluster.resolveRemovals(snapshot)).hasSize(307);
+
+        truncateTable();
+        cluster.commitLoad(table, "second", 0);
+        cluster.call(createDelete(null, "c"));
+        assertThat(cluster.resolveRemovals(cluster.readTable(table))).hasSize(308);
+        cluster.advanceSeconds(7);
+
+        assertThat(cluster.resolveRemovals(cluster.readTable(table))).hasSize(1);
+        assertThat(cluster.call(new ReadDeletes(range, 0)).deletes()).isEmpty();
+        cluster.call(createDelete(null, largeCondition));
+    }
+
+    @Test
+    void limitsDeletesAtLevel3UntilTheirPartitionsAreRemoved() {
+        startAtLevel3();
         cluster.commitLoad(table, "first", 0);
         IntStream.range(0, 256).forEach(index -> cluster.call(createDelete("erase-" + index, "a")));
         cluster.assertRefused(createDelete("next", "a"), ErrorCode.LIMIT_EXCEEDED);
@@ -236,7 +263,7 @@ class CorrectionTest {
         truncateTable();
         cluster.advanceSeconds(7);
         cluster.call(createDelete("next", "a"));
-        assertThat(cluster.readTable(table).removals()).hasSize(1);
+        assertThat(cluster.resolveRemovals(cluster.readTable(table))).hasSize(1);
     }
 
     @Test
@@ -340,7 +367,12 @@ class CorrectionTest {
                 .readSnapshot(cluster.readTable(table), new SnapshotPoint.AtIndex(logIndex)));
     }
 
-    private static List<String> describeRows(TableSnapshot snapshot) {
+    private void startAtLevel3() {
+        cluster = new CoordinatorFixture(3, CoordinatorFixture.CONFIG, FeatureLevel.LEVEL_3);
+        table = cluster.createTable("sales", 3);
+    }
+
+    private List<String> describeRows(TableSnapshot snapshot) {
         return Stream.concat(
                         snapshot.partitions().values().stream()
                                 .filter(partition -> Arrays.stream(partition.tabletVersions())
@@ -348,7 +380,7 @@ class CorrectionTest {
                                         > 0)
                                 .map(partition ->
                                         partition.descriptor().id() + Arrays.toString(partition.tabletVersions())),
-                        snapshot.removals().stream()
+                        cluster.resolveRemovals(snapshot).stream()
                                 .map(removal ->
                                         Arrays.toString(removal.transactions().bounds())))
                 .toList();

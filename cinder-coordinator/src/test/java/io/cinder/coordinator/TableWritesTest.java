@@ -132,7 +132,7 @@ class TableWritesTest {
         var predicate = new RowPredicate(List.of(), new byte[0]);
         cluster.call(new DeleteRows(cluster.createRequestId(), lines.id(), predicate, null, Fingerprint.NONE));
 
-        assertThat(cluster.readTable(lines).removals())
+        assertThat(cluster.resolveRemovals(cluster.readTable(lines)))
                 .singleElement()
                 .matches(removal -> !removal.transactions().contains(id));
     }

@@ -93,7 +93,7 @@ class RemovalScanTest {
     private Removal drawRemoval() {
         long customer = random.nextInt(3) == 0 ? 0 : random.nextInt(CUSTOMER_COUNT);
         int remainder = random.nextInt(7);
-        return switch (random.nextInt(9)) {
+        return switch (random.nextInt(13)) {
             case 0 -> {
                 TransactionId reverted = transactionIds.get(random.nextInt(LOAD_COUNT));
                 yield new Removal(
@@ -112,6 +112,20 @@ class RemovalScanTest {
                 createDelete(
                         "name = 'name-%d' AND customer IS NULL".formatted(remainder),
                         row -> row.getName().equals("name-" + remainder) && row.customer() == null);
+            case 7, 8 ->
+                createDelete(
+                        "name = 'name-%d' AND customer IN (%d, %2$d, %d)".formatted(remainder, customer, customer + 1),
+                        row -> row.getName().equals("name-" + remainder)
+                                && (Objects.equals(row.customer(), customer)
+                                        || Objects.equals(row.customer(), customer + 1)));
+            case 9 ->
+                createDelete(
+                        "name IN ('name-%d', 'absent') AND id %% 5 = 0".formatted(remainder),
+                        row -> row.getName().equals("name-" + remainder) && row.id() % 5 == 0);
+            case 10 ->
+                createDelete(
+                        "(customer = %d AND id %% 2 = 0) OR (customer = 3 AND id %% 2 = 1)".formatted(customer),
+                        row -> Objects.equals(row.customer(), row.id() % 2 == 0 ? customer : 3));
             default -> createDelete("customer = " + customer, row -> Objects.equals(row.customer(), customer));
         };
     }

@@ -1,5 +1,7 @@
 package io.cinder.coordinator.correction;
 
+import io.cinder.protocol.metadata.RowPredicate;
+import io.cinder.core.codec.RecordCodec;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -43,13 +45,19 @@ import org.jspecify.annotations.Nullable;
 /// A *removal* is a set of transaction IDs, with an optional condition. Each scan request carries the reverts of its
 /// table, and names its deletes by a [DeleteRange].
 public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
-    /// Applies while scan requests carry the deletes themselves.
+    /// The most deletes that a request carries itself.
     private static final int MAX_INLINE_DELETE_COUNT = 256;
 
     /// Coordinators and nodes hold deletes in memory.
     private static final long MAX_TABLE_DELETE_BYTES = 64 << 20;
 
     private static final long MAX_CLUSTER_DELETE_BYTES = 256 << 20;
+
+    /// The components that count toward the size limits. They never change: a replayed log must get the same refusals.
+    private record Measured(
+            TransactionSet transactions, @Nullable RowPredicate predicate) {}
+
+    private static final RecordCodec<Measured> CODEC = RecordCodec.of(Measured.class);
 
     /// @param lastPartitionId later partitions have none of the removed rows
     /// @param lastRecycledId the newest entry of the recycle bin, which orders the commands of one log entry;
@@ -170,7 +178,7 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
 
     public void checkCapacity(TableState table, RowRemoval added) {
         TableRemovals removals = getRemovals(table.getId());
-        long addedBytes = TableRemovals.measureBytes(added);
+        long addedBytes = measureBytes(added);
         if (!namesDeletes()) {
             checkLimit(
                     table,
@@ -191,6 +199,10 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
                     .sum();
             checkLimit(table, "deleteBytesOfAllTables", clusterBytes + addedBytes, MAX_CLUSTER_DELETE_BYTES);
         }
+    }
+
+    static long measureBytes(RowRemoval removal) {
+        return CODEC.encode(new Measured(removal.transactions(), removal.predicate())).length;
     }
 
     private static void checkLimit(TableState table, String name, long value, long limit) {
@@ -248,10 +260,12 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
         return getRemovals(tableId).listRemovalsBetween(afterNumber, throughNumber);
     }
 
-    /// Returns `throughNumber`, or a lower one if the removals after `afterNumber` are too large for one message.
+    /// Returns `throughNumber`, or a lower one if the removals after `afterNumber` are too large for one request.
     public long findPageEnd(TableId tableId, long afterNumber, long throughNumber) {
         TableRemovals removals = getRemovals(tableId);
-        List<ReadDeletes.Delete> page = removals.readPage(afterNumber, throughNumber);
+        List<ReadDeletes.Delete> page = removals.readPage(afterNumber, throughNumber).stream()
+                .limit(MAX_INLINE_DELETE_COUNT)
+                .toList();
         return page.isEmpty()
                         || removals.readPage(page.getLast().sequenceNumber(), throughNumber)
                                 .isEmpty()

@@ -19,11 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /// The removals of one table in memory, oldest first. Confined to the event loop.
 final class TableRemovals {
-    /// The components that count toward the size limits. They never change: a replayed log must get the same refusals.
-    private record Measured(
-            TransactionSet transactions, @Nullable RowPredicate predicate) {}
-
-    private static final RecordCodec<Measured> CODEC = RecordCodec.of(Measured.class);
     private static final long PAGE_BYTES = 1 << 20;
 
     private final TableId tableId;
@@ -42,14 +37,6 @@ final class TableRemovals {
 
     TableRemovals(TableId tableId) {
         this.tableId = tableId;
-    }
-
-    static long measureBytes(RowRemoval removal) {
-        return CODEC.encode(new Measured(removal.transactions(), removal.predicate())).length;
-    }
-
-    boolean isEmpty() {
-        return reverts.isEmpty() && deletes.isEmpty();
     }
 
     long getRevertBytes() {
@@ -144,7 +131,7 @@ final class TableRemovals {
         long sizeBytes = 0;
         for (RowRemovals.Stored stored : selectBetween(deletes, afterNumber, throughNumber)) {
             page.add(new ReadDeletes.Delete(stored.sequenceNumber(), stored.removal()));
-            sizeBytes += measureBytes(stored.removal());
+            sizeBytes += RowRemovals.measureBytes(stored.removal());
             if (sizeBytes >= PAGE_BYTES) {
                 break;
             }
@@ -163,9 +150,9 @@ final class TableRemovals {
 
     private void countBytes(RowRemoval removal, int sign) {
         if (removal.predicate() == null) {
-            revertBytes += sign * measureBytes(removal);
+            revertBytes += sign * RowRemovals.measureBytes(removal);
         } else {
-            deleteBytes += sign * measureBytes(removal);
+            deleteBytes += sign * RowRemovals.measureBytes(removal);
         }
     }
 

@@ -52,16 +52,31 @@ public record ColumnRange(
             return deriveRange(arguments, columnIndex);
         }
         if (function.equals("or")) {
-            List<ColumnRange> ranges = arguments.stream()
+            List<Expression> disjuncts = arguments.stream()
+                    .filter(argument -> !isAlwaysNull(argument))
+                    .toList();
+            List<ColumnRange> ranges = disjuncts.stream()
                     .flatMap(argument -> deriveRange(argument, columnIndex).stream())
                     .toList();
-            return ranges.size() == arguments.size() ? Optional.of(uniteRanges(ranges)) : Optional.empty();
+            return !ranges.isEmpty() && ranges.size() == disjuncts.size()
+                    ? Optional.of(uniteRanges(ranges))
+                    : Optional.empty();
         }
         Object value = arguments.getLast() instanceof Expression.Constant constant ? constant.getValue() : null;
         return value == null
                 ? Optional.empty()
                 : Comparison.findComparison(function)
                         .map(comparison -> deriveFromComparison(comparison, arguments.getFirst(), value, columnIndex));
+    }
+
+    /// Recognizes the NULL of an `IN` list.
+    public static boolean isAlwaysNull(Expression condition) {
+        return switch (condition) {
+            case Expression.Constant constant -> constant.text() == null;
+            case Expression.Call call ->
+                call.function().equals("=") && call.arguments().stream().anyMatch(ColumnRange::isAlwaysNull);
+            case Expression.Reference _ -> false;
+        };
     }
 
     private static @Nullable ColumnRange deriveFromComparison(

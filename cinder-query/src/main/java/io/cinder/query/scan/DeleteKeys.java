@@ -126,9 +126,10 @@ final class DeleteKeys {
     }
 
     private static boolean hasOnlyEqualities(Expression condition) {
-        return condition instanceof Expression.Call call
-                && (call.function().equals("or")
-                        ? call.arguments().stream().allMatch(DeleteKeys::hasOnlyEqualities)
-                        : call.function().equals("="));
+        return ColumnRange.isAlwaysNull(condition)
+                || (condition instanceof Expression.Call call
+                        && (call.function().equals("or")
+                                ? call.arguments().stream().allMatch(DeleteKeys::hasOnlyEqualities)
+                                : call.function().equals("=")));
     }
 }

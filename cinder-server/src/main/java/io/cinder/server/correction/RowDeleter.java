@@ -69,7 +69,9 @@ record RowDeleter(QueryExecutor queries, StatementContext context) {
                 .checkPrivilege(Privilege.ADMIN, databaseName, statement.table().name());
         TableDescriptor table = catalog.getTable(databaseName, statement.table().name());
         context.fixCurrentTime(now);
-        RowPredicate predicate = createPredicate(statement.condition(), databaseName, table, now);
+        String condition = new SubqueryInliner(query -> queries.startQuery(query, context, /* storesResult= */ false))
+                .inlineSubqueries(statement.condition());
+        RowPredicate predicate = createPredicate(condition, databaseName, table, now);
         var command = new DeleteRows(
                 UUID.randomUUID(),
                 table.id(),
@@ -77,7 +79,7 @@ record RowDeleter(QueryExecutor queries, StatementContext context) {
                 statement.label(),
                 DeleteRows.computeFingerprint(statement.condition()));
         String tableName = SqlText.quoteIdentifier(databaseName) + "." + SqlText.quoteIdentifier(table.getName());
-        return new Plan(databaseName, table, tableName, command, statement.condition());
+        return new Plan(databaseName, table, tableName, command, condition);
     }
 
     StatementResult deleteRows(CorrectionStatement.Delete statement, Instant now, PushService pushes) {

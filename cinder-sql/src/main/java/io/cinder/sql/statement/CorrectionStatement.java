@@ -74,10 +74,6 @@ public sealed interface CorrectionStatement {
         tokens.expect("WHERE");
         String condition = tokens.parseExpressionText("ORDER BY", "LIMIT");
         tokens.refuse("DELETE removes every row that satisfies its condition", "ORDER BY", "LIMIT");
-        if (SqlTokenizer.tokenize(condition).stream().anyMatch(token -> token.matches("SELECT"))) {
-            throw new CinderException(
-                    ErrorCode.UNSUPPORTED, "The condition of a DELETE cannot have a subquery: list its values");
-        }
         return new Delete(table, label, condition);
     }
 }

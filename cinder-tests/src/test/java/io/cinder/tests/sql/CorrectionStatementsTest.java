@@ -249,13 +249,72 @@ class CorrectionStatementsTest {
         assertThat(readIds("sales")).hasSize(3 - expectedCount);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "email IN (SELECT email FROM requests)",
+                "email NOT IN (SELECT email FROM requests)",
+                "email NOT IN (SELECT email FROM requests WHERE email IS NOT NULL)",
+                "email IN (SELECT email FROM requests WHERE id < 0) OR id = 2",
+                "email NOT IN (SELECT email FROM requests WHERE id < 0) AND id > 1",
+                "NOT email IN (SELECT email FROM requests WHERE id < 0) AND id <> 2",
+                "(email IN (SELECT email FROM requests)) IS NULL",
+                "id IN (WITH r AS (SELECT id FROM requests) SELECT id - 1 FROM r WHERE id IN (SELECT 2)) OR id IN (SELECT 4.0)"
+            })
+    void deletesTheRowsThatTheSameSubqueryConditionSelects(String condition) {
+        pushRows("first", "1,a\n2,b\n3,\\N\n4,it's");
+        executeSql("CREATE TABLE requests LIKE sales");
+        executeSql("INSERT INTO requests VALUES (1, 'a'), (2, NULL), (3, 'it''s'), (4, 'a')");
+        List<String> expectedIds = cluster.queryRows(
+                database, "SELECT id FROM sales WHERE (%s) IS NOT TRUE ORDER BY id".formatted(condition));
+
+        assertThat(executeSql("DELETE FROM sales WHERE " + condition))
+                .contains("\"affectedRows\":" + (4 - expectedIds.size()));
+        executeSql("TRUNCATE TABLE requests");
+
+        assertThat(readIds("sales")).isEqualTo(expectedIds);
+    }
+
+    @Test
+    void deletesTenThousandCustomersAtOnceBesideHundredsOfOtherDeletes() {
+        List<String> customers = IntStream.range(0, 40_000)
+                .mapToObj(id -> UUID.nameUUIDFromBytes(String.valueOf(id).getBytes(UTF_8))
+                        .toString())
+                .toList();
+        pushRows(
+                "all",
+                IntStream.range(0, customers.size())
+                        .mapToObj(id -> id + "," + customers.get(id))
+                        .collect(Collectors.joining("\n")));
+        executeSql("CREATE TABLE requests LIKE sales");
+        executeSql("INSERT INTO requests SELECT * FROM sales WHERE id BETWEEN 10000 AND 29999");
+
+        assertThat(executeSql("DELETE FROM sales WHERE email IN ('%s')"
+                        .formatted(String.join("', '", customers.subList(0, 10_000)))))
+                .contains("\"affectedRows\":10000");
+        assertThat(executeSql("DELETE FROM sales WHERE email IN (SELECT email FROM requests)"))
+                .contains("\"affectedRows\":20000");
+        for (int id = 30_000; id < 30_300; id++) {
+            assertThat(executeSql("DELETE FROM sales WHERE id = " + id)).contains("\"affectedRows\":1");
+        }
+        pushRows("again", "1," + customers.get(1));
+
+        String query = "SELECT COUNT(*), MIN(id), MAX(id) FROM sales";
+        assertThat(cluster.queryRows(database, query)).containsExactly("9701|1|39999");
+        assertThat(executeSql("ADMIN PURGE TABLE sales")).doesNotContain("error");
+        assertThat(cluster.queryRows(database, query)).containsExactly("9701|1|39999");
+    }
+
     @Test
     void refusesInvalidStatementsAndRemovesNothing() {
         pushRows("first", "5,a");
         Map.of(
                         "DELETE FROM sales WHERE id * 9223372036854775807 > 0", "NUMERIC_OVERFLOW",
                         "DELETE FROM sales WHERE unknown = 1", "'unknown' not found",
-                        "DELETE FROM sales WHERE id IN (SELECT id FROM sales)", "subquery",
+                        "DELETE FROM sales WHERE id = (SELECT MAX(id) FROM sales)", "subquery",
+                        "DELETE FROM sales WHERE id IN (SELECT id, email FROM sales)", "columnCount=2",
                         "DELETE FROM sales WHERE id = 5 LIMIT 1", "LIMIT is not supported",
                         "REVERT LOAD WHERE LABEL = 'absent'", "is not committed",
                         "SELECT * FROM sales FOR TIME AS OF '2001-01-01 00:00:00'", "precedes the retained history",
