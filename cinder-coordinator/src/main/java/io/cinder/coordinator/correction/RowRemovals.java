@@ -1,7 +1,5 @@
 package io.cinder.coordinator.correction;
 
-import io.cinder.protocol.metadata.RowPredicate;
-import io.cinder.core.codec.RecordCodec;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -16,6 +14,7 @@ import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
@@ -26,6 +25,7 @@ import io.cinder.protocol.correction.ReadDeletes;
 import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.DeleteRange;
+import io.cinder.protocol.metadata.RowPredicate;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.TransactionSet;
 import java.util.ArrayList;

@@ -1,11 +1,9 @@
 package io.cinder.coordinator.correction;
 
 import com.google.common.collect.Lists;
-import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.id.TableId;
 import io.cinder.protocol.correction.ReadDeletes;
 import io.cinder.protocol.metadata.DeleteRange;
-import io.cinder.protocol.metadata.RowPredicate;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.TransactionSet;
 import java.util.ArrayList;

@@ -192,8 +192,8 @@ public final class DeleteCache {
     }
 
     private Table createTable(TableId tableId) {
-        var table =
-                new Table(environment.memory().getPool(MemoryShare.QUERY).openReservation("the deletes of a table"));
+        var table = new Table(
+                environment.memory().getPool(MemoryShare.CHUNK_CACHE).openReservation("the deletes of a table"));
         scheduleEviction(tableId, table);
         return table;
     }

@@ -73,12 +73,12 @@ class DeleteCacheTest implements CoordinatorClient {
     @Test
     void releasesMemoryOfIdleTable() {
         loadNumbers(1, 2, 0);
-        assertThat(environment.memory().getPool(MemoryShare.QUERY).getUsedBytes())
+        assertThat(environment.memory().getPool(MemoryShare.CHUNK_CACHE).getUsedBytes())
                 .isPositive();
 
         simulation.runFor(Duration.ofHours(3));
 
-        assertThat(environment.memory().getPool(MemoryShare.QUERY).getUsedBytes())
+        assertThat(environment.memory().getPool(MemoryShare.CHUNK_CACHE).getUsedBytes())
                 .isZero();
         assertThat(loadNumbers(1, 2, 0)).containsExactly(1L, 2L);
     }
