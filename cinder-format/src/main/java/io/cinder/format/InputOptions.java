@@ -56,7 +56,8 @@ public record InputOptions(
         boolean skipSimilarKeys,
         @Nullable Boolean skipUnknownKeys,
         ValueSyntax valueSyntax,
-        @Nullable ZoneId timeZone) {
+        @Nullable ZoneId timeZone,
+        ChangeOptions changes) {
 
     /// Reads the options under their Doris and StarRocks names, in any spelling, and ignores other entries.
     public static InputOptions parse(Map<String, String> options, InputDialect dialect) {
@@ -98,7 +99,8 @@ public record InputOptions(
                 skipSimilarKeys,
                 skipUnknownKeys,
                 valueSyntax,
-                timeZone);
+                timeZone,
+                changes);
     }
 
     /// Returns whether the n-th field or path of the input stands for the n-th column of the table.
@@ -107,7 +109,7 @@ public record InputOptions(
     }
 
     public boolean hasExpressions() {
-        return !assignments.isEmpty() || precedingFilter != null || where != null;
+        return !assignments.isEmpty() || precedingFilter != null || where != null || changes.deleteCondition() != null;
     }
 
     /// Returns whether the input must pass through an [InputDecoder].
@@ -139,6 +141,10 @@ public record InputOptions(
                 precedingFilter == null ? null : normalizeExpression.apply(precedingFilter),
                 null);
         appendOption(form, "where", where == null ? null : normalizeExpression.apply(where), null);
+        appendOption(form, "merge_type", changes.mergeType(), ChangeOptions.MergeType.APPEND);
+        String deleteCondition = changes.deleteCondition();
+        appendOption(form, "delete", deleteCondition == null ? null : normalizeExpression.apply(deleteCondition), null);
+        appendOption(form, "sequence_column", changes.sequenceColumnName(), null);
         partitionNames.forEach(name -> appendOption(form, "partition", name, null));
         jsonPaths.forEach(path -> appendOption(form, "jsonpath", path.getCanonicalForm(), null));
         appendOption(form, "json_root", jsonRoot.getCanonicalForm(), "$");

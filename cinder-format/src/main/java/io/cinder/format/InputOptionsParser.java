@@ -101,7 +101,8 @@ final class InputOptionsParser {
                 reader.findFlag("skip_unknown_keys").orElse(null),
                 parseValueSyntax(chooseGroupingCheck(format, csvSyntax)),
                 reader.parseOption(ZoneId::of, "a time zone such as Asia/Shanghai or +08:00", "timezone", "time_zone")
-                        .orElse(null));
+                        .orElse(null),
+                ChangeOptions.parse(reader));
         checkFormatSupport(options);
         return options;
     }

@@ -5,12 +5,14 @@ import static com.google.common.base.Preconditions.checkState;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
+import io.cinder.format.convert.DeleteFlag;
 import io.cinder.format.convert.FieldMapping;
 import io.cinder.format.convert.UntypedFields;
 import io.cinder.format.value.GroupingCheck;
 import io.cinder.format.value.ValueCaster;
 import io.cinder.format.value.ValueSyntax;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +95,8 @@ public final class InputPlan {
     static FieldMapping mapFields(List<String> fieldNames, List<Column> columns) {
         FieldMapping mapping = FieldMapping.matchNames(fieldNames, columns);
         OptionReader.checkOption(
-                columns.isEmpty() || mapping.findAbsentColumns(columns).size() < columns.size(),
+                columns.stream().allMatch(DeleteFlag.OUTPUT_COLUMN::equals)
+                        || Arrays.stream(mapping.fieldByColumn()).anyMatch(field -> field != FieldMapping.ABSENT),
                 "Option columns names no column of the table");
         mapping.checkRequiredColumns(columns, ErrorCode.INVALID_OPTION, "Option columns");
         return mapping;

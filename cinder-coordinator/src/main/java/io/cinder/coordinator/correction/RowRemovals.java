@@ -140,7 +140,7 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
                 .anyMatch(used -> used.id() == column.id())) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
-                    "Cannot drop column '%s' after a DELETE on that column; run ADMIN PURGE TABLE first"
+                    "Cannot drop column '%s' or change its type after a DELETE on that column; run ADMIN PURGE TABLE first"
                             .formatted(column.name()));
         }
     }

@@ -2,6 +2,7 @@ package io.cinder.coordinator.ddl;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.KeyTableRules;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.Stripes;
@@ -32,6 +33,7 @@ public final class CatalogLimits {
         checkRange("The length of a table name", definition.name().length(), MAX_NAME_LENGTH);
         checkRange("BUCKETS", definition.schema().bucketCount(), Stripes.MAX_TABLET_COUNT);
         checkRange("replication_num", definition.replicaCount(), MAX_REPLICA_COUNT);
+        KeyTableRules.checkSchema(definition.schema());
         var _ = definition.findLabelRetention();
         var _ = PartitionTtl.findIn(definition);
     }

@@ -74,6 +74,8 @@ record DefinitionLimits(CatalogState catalog) {
                             + computeCommentBytes(add.comment());
                 }
                 case AlterColumns.Widen widen -> addedBytes += computeCommentBytes(widen.comment());
+                case AlterColumns.Rename rename ->
+                    addedBytes += TableDefinition.computeItemBytes(rename.newName(), null);
                 case AlterColumns.Drop _ -> addedColumnCount--;
             }
         }

@@ -10,6 +10,7 @@ import io.cinder.coordinator.replication.PartitionAllocator;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.KeyTableRules;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.SchemaEditor;
@@ -94,7 +95,7 @@ public final class SchemaChanges {
         if (!current.schema().hasSharedTablets()) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
-                    "Cannot change the bucket count of table '%s', which has shared_tablets=false; copy it with CREATE TABLE AS, then use SWAP WITH"
+                    "Cannot change the bucket count of table '%s', which has a key or shared_tablets=false; copy it with CREATE TABLE AS, then use SWAP WITH"
                             .formatted(current.name()));
         }
         TableDefinition changed = current.withBucketCount(command.bucketCount());
@@ -110,7 +111,8 @@ public final class SchemaChanges {
         for (AlterColumns.Change change : command.changes()) {
             switch (change) {
                 case AlterColumns.Add add -> addColumn(editor, add, properties);
-                case AlterColumns.Widen widen -> widenColumn(editor, widen, properties);
+                case AlterColumns.Widen widen -> widenColumn(table, editor, widen, properties);
+                case AlterColumns.Rename rename -> renameColumn(editor, rename);
                 case AlterColumns.Drop drop -> {
                     Column column = getColumn(editor, drop.columnName());
                     removals.checkColumnDroppable(table.getId(), column);
@@ -122,8 +124,11 @@ public final class SchemaChanges {
         }
 
         var edited = new TableDefinition(current.name(), editor.buildSchema(), current.replicaCount(), properties);
+        KeyTableRules.checkSchema(edited.schema());
+        // A new name moves no column.
         TableDefinition altered =
                 Feature.INPUT_CONTRACTS.isEnabled(catalog.getCatalog().featureLevel())
+                                && !command.changes().stream().allMatch(AlterColumns.Rename.class::isInstance)
                         ? ColumnOrder.recordChange(current, edited)
                         : edited;
         table.getDescriptor().materializedViews().forEach(view -> view.checkSourceColumns(altered.schema()));
@@ -152,32 +157,49 @@ public final class SchemaChanges {
         }
     }
 
-    /// Segments store no maximum length, so a longer one leaves them valid.
-    private static void widenColumn(SchemaEditor editor, AlterColumns.Widen widen, Map<String, String> properties) {
+    private static void renameColumn(SchemaEditor editor, AlterColumns.Rename rename) {
+        Column current = getColumn(editor, rename.columnName());
+        if (editor.findColumn(rename.newName())
+                .filter(other -> other.id() != current.id())
+                .isPresent()) {
+            throw new CinderException(
+                    ErrorCode.ALREADY_EXISTS, "Column '%s' already exists".formatted(rename.newName()));
+        }
+        editor.replaceColumn(
+                new Column(current.id(), rename.newName(), current.type(), current.nullable(), current.defaultValue()));
+    }
+
+    /// Segments store no types, so they stay valid if the new type gives their values the same meaning.
+    private void widenColumn(
+            TableState table, SchemaEditor editor, AlterColumns.Widen widen, Map<String, String> properties) {
         Column stated = widen.column();
         Column current = getColumn(editor, stated.name());
-        boolean isWiderString = current.type().getPhysicalType() == PhysicalType.STRING
-                && stated.type().getPhysicalType() == PhysicalType.STRING
-                && stated.type().precision() >= current.type().precision();
-        if (!isWiderString) {
+        if (!stated.type().includesStoredValues(current.type())) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
-                    "Cannot change column '%s' from %s to %s: only the length of a string can increase"
+                    "Cannot change column '%s' from %s to %s: only the length of a string, the size of an integer, the scale of a DATETIME and the precision of a DECIMAL can increase, the last within 18 digits or from 19 on"
                             .formatted(current.name(), current.type(), stated.type()));
         }
-        if (widen.hasAttributes()
-                && (current.nullable() != stated.nullable()
-                        || !Objects.equals(current.defaultValue(), stated.defaultValue()))) {
+        boolean isNullable = widen.hasAttributes() ? stated.nullable() : current.nullable();
+        if ((current.nullable() && !isNullable)
+                || (widen.hasAttributes() && !Objects.equals(current.defaultValue(), stated.defaultValue()))) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
-                    "Cannot change the nullability or the DEFAULT of column '%s': repeat both, or omit both"
+                    "Cannot make column '%s' NOT NULL or change its DEFAULT: repeat the DEFAULT, or omit it and the nullability"
                             .formatted(current.name()));
+        }
+        if (isNullable != current.nullable() || current.type().getPhysicalType() != PhysicalType.STRING) {
+            Feature.COLUMN_CHANGES.checkEnabled(catalog.getCatalog().featureLevel());
+            // A stored condition is also evaluated for later rows, with the types that it was planned for.
+            if (isNullable != current.nullable() || !current.type().equals(stated.type())) {
+                removals.checkColumnDroppable(table.getId(), current);
+            }
         }
         if (widen.comment() != null) {
             properties.put(TableComments.getColumnKey(current.id()), widen.comment());
         }
         editor.replaceColumn(
-                new Column(current.id(), current.name(), stated.type(), current.nullable(), current.defaultValue()));
+                new Column(current.id(), current.name(), stated.type(), isNullable, current.defaultValue()));
     }
 
     private static Column getColumn(SchemaEditor editor, String name) {
@@ -194,6 +216,12 @@ public final class SchemaChanges {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
                     "Cannot drop column '%s': the table is sorted, distributed or partitioned by it".formatted(name));
+        }
+        if (schema.findSequenceColumn()
+                .filter(sequence -> sequence.id() == columnId)
+                .isPresent()) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED, "Cannot drop column '%s': it is the sequence column".formatted(name));
         }
     }
 }

@@ -59,7 +59,7 @@ final class ViewSources {
             addSource(
                     requireNonNull(databaseNames.get(table.databaseId())),
                     table.getName(),
-                    table.getSchema().columns().stream().map(Column::name));
+                    table.getSchema().getVisibleColumns().stream().map(Column::name));
         }
         for (ViewDescriptor view : views) {
             addSource(

@@ -161,7 +161,7 @@ public final class RoutineLoadJobs {
     /// Returns no names for a dropped table.
     List<String> listColumnNames(TableId tableId) {
         return catalog.findTable(tableId).stream()
-                .flatMap(table -> table.getDescriptor().getSchema().columns().stream())
+                .flatMap(table -> table.getDescriptor().getSchema().getVisibleColumns().stream())
                 .map(Column::name)
                 .toList();
     }
@@ -170,7 +170,7 @@ public final class RoutineLoadJobs {
     Map<String, DataType> listColumnTypes(TableId tableId) {
         Map<String, DataType> types = new TreeMap<>();
         catalog.findTable(tableId).filter(_ -> recordsColumnTypes()).stream()
-                .flatMap(table -> table.getDescriptor().getSchema().columns().stream())
+                .flatMap(table -> table.getDescriptor().getSchema().getVisibleColumns().stream())
                 .forEach(column -> types.put(column.name(), column.type()));
         return types;
     }

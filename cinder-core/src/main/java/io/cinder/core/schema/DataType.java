@@ -55,6 +55,24 @@ public record DataType(TypeKind kind, int precision, int scale) {
         };
     }
 
+    public boolean isInteger() {
+        return kind == TypeKind.TINYINT || kind == TypeKind.SMALLINT || kind == TypeKind.INT || kind == TypeKind.BIGINT;
+    }
+
+    /// Returns whether every stored value of `other` is a stored value of this type, with the same meaning.
+    public boolean includesStoredValues(DataType other) {
+        if (getPhysicalType() != other.getPhysicalType()) {
+            return false;
+        }
+        return switch (kind) {
+            case TINYINT, SMALLINT, INT, BIGINT -> other.isInteger() && kind.compareTo(other.kind) >= 0;
+            case DECIMAL -> other.kind == kind && scale == other.scale && precision >= other.precision;
+            case DATETIME -> other.kind == kind && scale >= other.scale;
+            case CHAR, VARCHAR, STRING -> precision >= other.precision;
+            case BOOLEAN, FLOAT, DOUBLE, DATE -> equals(other);
+        };
+    }
+
     /// Returns the type as SQL.
     @Override
     public String toString() {

@@ -1,5 +1,7 @@
 package io.cinder.core.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.LinkedHashMap;
@@ -25,7 +27,11 @@ public final class SchemaEditor {
 
     /// See [TableSchema#findColumn].
     public Optional<Column> findColumn(String name) {
-        return idsByName.get(name).stream().findFirst().map(columnsById::get);
+        return idsByName.get(name).stream()
+                .filter(id ->
+                        !initial.isKeyTable() || !initial.getReplaceColumns().isHidden(id))
+                .findFirst()
+                .map(columnsById::get);
     }
 
     /// Appends `column` under the [next ID][TableSchema#getNextColumnId], which it returns.
@@ -36,9 +42,11 @@ public final class SchemaEditor {
         return columnId;
     }
 
-    /// Replaces the column that has the ID and the name of `replacement`.
+    /// Replaces the column that has the ID of `replacement`.
     public void replaceColumn(Column replacement) {
-        columnsById.replace(replacement.id(), replacement);
+        Column replaced = requireNonNull(columnsById.replace(replacement.id(), replacement));
+        idsByName.remove(replaced.name(), replaced.id());
+        idsByName.put(replacement.name(), replacement.id());
         version++;
     }
 

@@ -79,6 +79,12 @@ public record TableSchema(
         return requireNonNull(getMergeRule().replaceColumns(), "The schema is not that of a key table");
     }
 
+    public Optional<Column> findSequenceColumn() {
+        return Optional.ofNullable(getMergeRule().replaceColumns())
+                .map(ReplaceColumns::sequenceColumnId)
+                .map(columnId -> columns.get(getColumnIndex(columnId)));
+    }
+
     /// Returns the first version of a key table whose key is the sort columns of this one. It appends the hidden
     /// columns, and gives each bucket its own tablet.
     public TableSchema toKeyTable(@Nullable Integer sequenceColumnId) {

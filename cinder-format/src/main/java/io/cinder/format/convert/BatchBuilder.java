@@ -10,7 +10,9 @@ import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.Column;
 import io.cinder.format.value.Excerpts;
 import io.cinder.format.value.GroupingCheck;
+import io.cinder.format.value.InvalidValueException;
 import io.cinder.format.value.ValueCaster;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -31,6 +33,8 @@ public final class BatchBuilder {
 
     private final Source source;
     private final List<Column> columns;
+    /// That of [DeleteFlag#OUTPUT_COLUMN], or -1.
+    private final int deleteColumnIndex;
     private final ValueCaster caster;
     private final ValueCaster literalCaster;
     private final ColumnBatch batch;
@@ -58,6 +62,7 @@ public final class BatchBuilder {
             Source source, List<Column> columns, ValueCaster caster, ColumnBatch batch, Workspace workspace) {
         this.source = source;
         this.columns = columns;
+        deleteColumnIndex = columns.indexOf(DeleteFlag.OUTPUT_COLUMN);
         this.caster = caster;
         literalCaster = new ValueCaster(caster.syntax().withoutGroupingCheck(), caster.timeZone());
         writers = new ColumnWriter[columns.size()];
@@ -206,13 +211,18 @@ public final class BatchBuilder {
         }
         FieldMapping mapping = tokenizer.getMapping();
         for (FieldMapping.FlagField flag : mapping.deleteFlags()) {
-            if (isPresent(flag.field())) {
+            if (isPresent(flag.field()) && !isApplied(flag.flag())) {
                 rejectDeletions(selectField(flag.field(), /* isString= */ true), flag.flag());
             }
         }
 
         for (int index = 0; index < writers.length; index++) {
             convertColumn(index, mapping.fieldByColumn()[index]);
+        }
+        for (FieldMapping.FlagField flag : mapping.deleteFlags()) {
+            if (isPresent(flag.field()) && isApplied(flag.flag())) {
+                markDeletions(selectField(flag.field(), /* isString= */ true), flag.flag());
+            }
         }
         invalidRows.flushRows(batch, exclusion, workspace::getRowOffset, discardedRows, rejections);
         rowCount += blockRowCount;
@@ -314,6 +324,29 @@ public final class BatchBuilder {
                     default -> new NumberConverter(longs, nullRule, separator, workspace.getNumberKernel());
                 };
         };
+    }
+
+    private boolean isApplied(DeleteFlag flag) {
+        return deleteColumnIndex >= 0 && flag != DeleteFlag.ENVELOPE;
+    }
+
+    private void markDeletions(FieldBlock values, DeleteFlag flag) {
+        long[] output = ((LongVector) batch.getVector(deleteColumnIndex)).getValues();
+        byte[] buffer = values.buffer();
+        for (int row = 0; row < values.rowCount(); row++) {
+            int start = values.getStart(row);
+            int end = values.getEnd(row);
+            if (end == start + 1 && (buffer[start] == '0' || buffer[start] == '1')) {
+                output[values.firstRow() + row] |= buffer[start] - '0';
+            } else if (end != FieldTable.MISSING && end != FieldTable.NULL) {
+                try {
+                    String text = new String(buffer, start, Math.abs(end) - start, StandardCharsets.UTF_8);
+                    output[values.firstRow() + row] |= flag.parseOperation(text) ? 1 : 0;
+                } catch (InvalidValueException exception) {
+                    rejectField(values, row, deleteColumnIndex, flag.getDescription(), exception.getMessage());
+                }
+            }
+        }
     }
 
     private void rejectDeletions(FieldBlock values, DeleteFlag flag) {

@@ -34,7 +34,9 @@ public final class BatchFrameReader {
     private final List<StringInterner> interners;
     private final RejectionLog rejections = new RejectionLog();
     private final BitSet rejectedRows = new BitSet();
+    private int[] validRows = new int[0];
     private int earlierRowCount;
+    private int batchStartRow;
 
     public BatchFrameReader(InputPlan plan, List<ByteBuffer> frames) {
         this.plan = plan;
@@ -54,13 +56,19 @@ public final class BatchFrameReader {
         while (frames.hasNext() && batch.getRowCount() < maxRowCount) {
             appendRows(BatchFrame.decodeFrame(frames.next()), batch);
         }
+        batchStartRow = earlierRowCount;
         earlierRowCount += batch.getRowCount();
         if (!rejectedRows.isEmpty()) {
-            int[] validRows = IntStream.range(0, batch.getRowCount())
+            validRows = IntStream.range(0, batch.getRowCount())
                     .filter(row -> !rejectedRows.get(row))
                     .toArray();
             batch.retainRows(validRows, validRows.length);
         }
+    }
+
+    /// Returns the line of a row of the last batch.
+    public long getRowLine(int rowIndex) {
+        return batchStartRow + (rejectedRows.isEmpty() ? rowIndex : validRows[rowIndex]) + 1L;
     }
 
     /// Each row of the frames counts as one line.

@@ -80,11 +80,12 @@ public record FieldMapping(int fieldCount, int[] fieldByColumn, List<FlagField> 
         return CharMatcher.whitespace().trimFrom(name).toLowerCase(Locale.ROOT);
     }
 
-    /// Returns the columns that no field supplies.
+    /// Returns the columns that no field supplies, except [DeleteFlag#OUTPUT_COLUMN].
     public List<Column> findAbsentColumns(List<Column> columns) {
         return IntStream.range(0, columns.size())
                 .filter(index -> fieldByColumn[index] == ABSENT)
                 .mapToObj(columns::get)
+                .filter(column -> !column.equals(DeleteFlag.OUTPUT_COLUMN))
                 .toList();
     }
 

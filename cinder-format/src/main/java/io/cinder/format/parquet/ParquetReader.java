@@ -153,7 +153,7 @@ public final class ParquetReader {
         if (!flagNames.isEmpty()) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
-                    "The Parquet file has the delete flag %s, but deletes are not supported; list it in columns, and exclude the deletions with where"
+                    "The Parquet file has the delete flag %s; list it in columns, and for a table without a key, exclude the deletions with where"
                             .formatted(flagNames.getFirst()));
         }
     }

@@ -101,7 +101,7 @@ public final class LoadPipeline {
         this.options = options;
         this.chunkBytes = context.config().chunkBytes();
         this.expressionKey = options.hasExpressions()
-                ? Arrays.asList(options.assignments(), options.precedingFilter(), options.where())
+                ? Arrays.asList(options.assignments(), options.precedingFilter(), options.where(), options.changes())
                 : null;
         this.ticket = context.admission()
                 .openTicket((isSpooled() ? flowKey.toSpooled() : flowKey).withExpressions(expressionKey), this::cancel);

@@ -55,9 +55,8 @@ public final class RowEncoder {
         return new RowEncoder(mapping, newViews, firstPosition);
     }
 
-    /// Returns an encoder for the rows after `rowCount` others, of which there may be fewer. In a key table, the rows
-    /// of
-    /// a chunk take consecutive positions from that of its encoder.
+    /// Returns an encoder for the rows that follow at most `rowCount` others. In a key table, the rows of a chunk take
+    /// consecutive positions from that of its encoder.
     public RowEncoder advancePosition(long rowCount) {
         return new RowEncoder(mapping, views, firstPosition + rowCount);
     }
@@ -104,11 +103,12 @@ public final class RowEncoder {
     EncodedChunk encodeFrames(List<ByteBuffer> frames, TaskWorkspace workspace) {
         ColumnBatch batch = workspace.getBatch(getPlan());
         var reader = new BatchFrameReader(getPlan(), frames);
+        RowTransformer transformer = mapping.createTransformer();
         ChunkOutput output = openOutput(workspace);
         while (reader.hasRemaining()) {
             reader.readBatch(batch, workspace.getMaxRowCount(batch.getVectors().size()));
-            output.encodeBatch(batch);
+            transformer.transformBatch(batch, reader::getRowLine, output::encodeBatch);
         }
-        return new EncodedChunk(reader.getResult(), output.getSegments(), 0);
+        return new EncodedChunk(transformer.mergeResult(reader.getResult()), output.getSegments(), 0);
     }
 }

@@ -67,10 +67,10 @@ public final class EventEncoder {
         InputOptions options = InputOptions.parse(
                 JobDefaults.addEarlierDefaults(JobExpressions.disableComments(spec.properties())), InputDialect.NATIVE);
         boolean columnsChanged = !columnNames.isEmpty()
-                && !columnNames.equals(Lists.transform(table.schema().columns(), Column::name));
+                && !columnNames.equals(Lists.transform(table.schema().getVisibleColumns(), Column::name));
         if (options.dependsOnColumnOrder() && columnsChanged) {
             if (options.format() == InputFormat.CSV
-                    && columnNames.size() == table.schema().columns().size()) {
+                    && columnNames.size() == table.schema().getVisibleColumns().size()) {
                 // Records of the old and of the new layout have the same field count, so either guess can shift fields.
                 throw new CinderException(
                         ErrorCode.INVALID_OPTION,

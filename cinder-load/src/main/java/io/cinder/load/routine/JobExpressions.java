@@ -9,7 +9,7 @@ import java.util.function.UnaryOperator;
 /// Keeps the meaning of a job's stored expressions. Release 0.2.0 stored executable comments and ignored them. So a
 /// statement stores them expanded, and those in a stored job have no effect.
 public final class JobExpressions {
-    private static final Set<String> PROPERTY_NAMES = Set.of("columns", "preceding_filter", "where");
+    private static final Set<String> PROPERTY_NAMES = Set.of("columns", "preceding_filter", "where", "delete");
 
     private JobExpressions() {}
 

@@ -24,10 +24,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// A load's options bound to its table: how to parse the input, and how to compute and select rows. Immutable.
 public final class RowMapping {
     private final TableSchema schema;
+    private final @Nullable ChangeLayout changeLayout;
     private final FieldConverter converter;
     private final TransformPlan transformPlan;
     private final boolean readsCurrentTime;
@@ -38,20 +40,25 @@ public final class RowMapping {
         schema = table.schema();
         ZoneId zone = Objects.requireNonNullElse(options.timeZone(), table.getTimeZone());
         LocalDateTime localTime = LocalDateTime.ofInstant(currentTime, zone);
+        if (schema.isKeyTable()) {
+            changeLayout = new ChangeLayout(schema, options, extraColumns);
+        } else {
+            ChangeLayout.checkAppendOnly(options);
+            changeLayout = null;
+        }
+        List<String> fieldNames = listFieldNames(options, schema, extraColumns);
         var planner = new TransformPlanner(
                 options,
-                schema.mapColumns(column -> CurrentTimeDefault.bindColumn(column, localTime)),
+                (changeLayout == null ? schema : changeLayout.createInputSchema())
+                        .mapColumns(column -> CurrentTimeDefault.bindColumn(column, localTime)),
+                fieldNames,
                 extraColumns,
                 new ExpressionBinder(zone, currentTime, ExpressionBinder.Mode.EXACT));
         converter =
                 new FieldConverter(new ValueCaster(options.valueSyntax(), zone), options.format() == InputFormat.CSV);
         transformPlan = planner.createPlan(converter);
         readsCurrentTime = planner.mentionsCurrentTime() || CurrentTimeDefault.isUsedBy(schema);
-        inputPlan = InputPlan.create(
-                options,
-                listFieldNames(options, schema, extraColumns),
-                transformPlan.parsedColumns(),
-                table.getTimeZone());
+        inputPlan = InputPlan.create(options, fieldNames, transformPlan.parsedColumns(), table.getTimeZone());
         partitionKeys = options.partitionNames().stream()
                 .map(name -> PartitionNames.parseName(schema.partitioning(), name))
                 .collect(ImmutableSet.toImmutableSet());
@@ -79,10 +86,10 @@ public final class RowMapping {
     }
 
     /// Returns the names of the input's fields. By default they are the columns that the source does not supply.
-    static List<String> listFieldNames(InputOptions options, TableSchema schema, List<Column> extraColumns) {
+    private static List<String> listFieldNames(InputOptions options, TableSchema schema, List<Column> extraColumns) {
         return !options.fieldNames().isEmpty()
                 ? options.fieldNames()
-                : schema.columns().stream()
+                : schema.getVisibleColumns().stream()
                         .map(Column::name)
                         .filter(name -> !Iterables.any(
                                 extraColumns, extra -> extra.name().equalsIgnoreCase(name)))
@@ -138,6 +145,7 @@ public final class RowMapping {
                 transformPlan,
                 converter,
                 extraColumnSource,
+                changeLayout,
                 partitionKeys.isEmpty() ? null : new PartitionFilter(schema, partitionKeys));
     }
 }

@@ -39,6 +39,7 @@ public final class RowTransformer {
     private final TransformPlan plan;
     private final FieldConverter converter;
     private final ExtraColumnSource extraColumnSource;
+    private final @Nullable ChangeLayout changeLayout;
     private final @Nullable PartitionFilter partitionFilter;
     private final RejectionLog rejections = new RejectionLog();
     private Runnable checkActive = () -> {};
@@ -50,7 +51,9 @@ public final class RowTransformer {
             TransformPlan plan,
             FieldConverter converter,
             ExtraColumnSource extraColumnSource,
+            @Nullable ChangeLayout changeLayout,
             @Nullable PartitionFilter partitionFilter) {
+        this.changeLayout = changeLayout;
         this.plan = plan;
         this.converter = converter;
         this.extraColumnSource = extraColumnSource;
@@ -84,7 +87,7 @@ public final class RowTransformer {
             SliceTransformer slice = createSlice(rows, lineOfParsedRow, startRow, rowCount, stringLimit);
             ColumnBatch tableRows;
             try {
-                tableRows = slice.transformRows(partitionFilter);
+                tableRows = slice.transformRows(changeLayout, partitionFilter);
             } catch (CinderException failure) {
                 if (rowCount == 1 || !stringLimit.isExceeded()) {
                     throw failure;

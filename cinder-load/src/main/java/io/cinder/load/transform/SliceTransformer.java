@@ -3,6 +3,7 @@ package io.cinder.load.transform;
 import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.LongVector;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.Values;
@@ -15,6 +16,8 @@ import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.Vectors;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -53,16 +56,34 @@ final class SliceTransformer {
     }
 
     /// Returns the table rows, which may share memory with the input. Throws if they exceed the string limit.
-    ColumnBatch transformRows(@Nullable PartitionFilter partitionFilter) {
+    ColumnBatch transformRows(@Nullable ChangeLayout changeLayout, @Nullable PartitionFilter partitionFilter) {
         applyPrecedingFilter();
         applyAssignmentsAndFilter();
-        // After the filters, which may exclude deletions on purpose.
-        plan.streamDeleteFlagIndexes().forEach(this::rejectDeletions);
+        if (changeLayout == null) {
+            // After the filters, which may exclude deletions on purpose.
+            plan.streamDeleteFlagIndexes().forEach(this::rejectDeletions);
+            rows = selectTableColumns();
+        } else {
+            rows = selectTableColumns();
+            applyChangeLayout(changeLayout);
+        }
         if (partitionFilter != null) {
-            ColumnBatch tableRows = selectTableColumns();
+            ColumnBatch tableRows = rows;
             rejectRows(row -> partitionFilter.checkRow(tableRows, row), null);
         }
-        return selectTableColumns();
+        return rows;
+    }
+
+    private void applyChangeLayout(ChangeLayout layout) {
+        Map<Integer, RejectionLog.Detail> invalidRows = new TreeMap<>();
+        LongVector flags = layout.classifyRows(rows, invalidRows);
+        rows = layout.createTableRows(rows, flags);
+        if (!invalidRows.isEmpty()) {
+            invalidRows.forEach((row, detail) -> rejectRow(row, detail.cause(), () -> detail));
+            retainRows(IntStream.range(0, rows.getRowCount())
+                    .filter(row -> !invalidRows.containsKey(row))
+                    .toArray());
+        }
     }
 
     void applyPrecedingFilter() {

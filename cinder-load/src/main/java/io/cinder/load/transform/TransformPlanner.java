@@ -36,10 +36,11 @@ import org.jspecify.annotations.Nullable;
 /// Resolves the names and types in a load's expressions. It runs the SQL planner, so it belongs on a worker.
 final class TransformPlanner {
 
-    private record AssignmentText(Column target, String expression) {}
+    private record AssignmentText(String optionName, Column target, String expression) {}
 
     private final InputOptions options;
     private final TableSchema schema;
+    private final List<String> fieldNames;
     private final ExpressionBinder binder;
     private final List<AssignmentText> assignmentTexts = new ArrayList<>();
     private final Set<String> assignedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -47,9 +48,15 @@ final class TransformPlanner {
     private final List<Column> extraColumns;
     private int conversionCount;
 
-    TransformPlanner(InputOptions options, TableSchema schema, List<Column> availableColumns, ExpressionBinder binder) {
+    TransformPlanner(
+            InputOptions options,
+            TableSchema schema,
+            List<String> fieldNames,
+            List<Column> availableColumns,
+            ExpressionBinder binder) {
         this.options = options;
         this.schema = schema;
+        this.fieldNames = fieldNames;
         this.binder = binder;
         for (String text : options.assignments()) {
             TokenCursor tokens = new TokenCursor(text);
@@ -64,6 +71,11 @@ final class TransformPlanner {
                     assignmentTexts.add(conversionCount++, assignmentTexts.removeLast());
                 }
             }
+        }
+        String deleteCondition = options.changes().deleteCondition();
+        if (deleteCondition != null) {
+            assignedNames.add(ChangeLayout.CONDITION_COLUMN.name());
+            assignmentTexts.add(new AssignmentText("delete", ChangeLayout.CONDITION_COLUMN, deleteCondition));
         }
         Stream.concat(
                         assignmentTexts.stream().map(AssignmentText::expression),
@@ -117,12 +129,12 @@ final class TransformPlanner {
         if (!assignedNames.add(name)) {
             throw new CinderException(ErrorCode.INVALID_OPTION, "Option columns assigns to '%s' twice".formatted(name));
         }
-        assignmentTexts.add(new AssignmentText(target, expression));
+        assignmentTexts.add(new AssignmentText("columns", target, expression));
     }
 
     /// Returns the fields that an expression reads, and that are not loaded into a column as they are.
     private List<String> findUntypedFieldNames() {
-        return RowMapping.listFieldNames(options, schema, extraColumns).stream()
+        return fieldNames.stream()
                 .filter(name -> mentionedNames.contains(name)
                         && (assignedNames.contains(name)
                                 || schema.findColumn(name).isEmpty()))
@@ -149,7 +161,7 @@ final class TransformPlanner {
         // If a name is both a field and a target, assignments see the field, and the filter sees the result.
         Map<String, Expression.Reference> results = new LinkedHashMap<>();
         for (AssignmentText text : assignmentTexts.subList(conversionCount, assignmentTexts.size())) {
-            Expression value = bindExpression("columns", text.expression(), scope, pathText);
+            Expression value = bindExpression(text.optionName(), text.expression(), scope, pathText);
             assignments.add(new TransformPlan.Assignment(
                     text.target(),
                     TypeRules.isString(text.target().type())

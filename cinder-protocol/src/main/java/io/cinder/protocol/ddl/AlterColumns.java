@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/// `ALTER TABLE ... ADD`, `DROP` and `MODIFY COLUMN`. The changes apply in order, and all or none of them.
+/// `ALTER TABLE ... ADD`, `DROP`, `RENAME` and `MODIFY COLUMN`. The changes apply in order, and all or none of them.
 @TypeId(710)
 public record AlterColumns(UUID requestId, TableId tableId, List<Change> changes) implements DdlCommand {
     public sealed interface Change {}
@@ -20,8 +20,12 @@ public record AlterColumns(UUID requestId, TableId tableId, List<Change> changes
     public record Drop(String columnName) implements Change {}
 
     /// @param column the coordinator ignores its ID
-    /// @param hasAttributes whether the statement gives a nullability or a default, which must then be unchanged
+    /// @param hasAttributes whether the statement gives a nullability or a default. Only `NOT NULL` can go.
     @TypeId(3)
     public record Widen(
             Column column, boolean hasAttributes, @Nullable String comment) implements Change {}
+
+    /// Needs `Feature.COLUMN_CHANGES`.
+    @TypeId(4)
+    public record Rename(String columnName, String newName) implements Change {}
 }

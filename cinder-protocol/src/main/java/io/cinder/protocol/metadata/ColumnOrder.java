@@ -78,7 +78,7 @@ public enum ColumnOrder {
     }
 
     private static List<String> listNames(TableDefinition table) {
-        return table.schema().columns().stream()
+        return table.schema().getVisibleColumns().stream()
                 .map(column -> column.name().toLowerCase(Locale.ROOT))
                 .toList();
     }

@@ -88,7 +88,8 @@ public record TableDefinition(String name, TableSchema schema, int replicaCount,
     /// Returns the definition for feature level 2, at which tablets are shared unless the table's property says
     /// otherwise.
     public TableDefinition shareTablets() {
-        boolean isShared = Boolean.parseBoolean(properties.getOrDefault(SHARED_TABLETS_PROPERTY, "true"));
+        boolean isShared =
+                !schema.isKeyTable() && Boolean.parseBoolean(properties.getOrDefault(SHARED_TABLETS_PROPERTY, "true"));
         return new TableDefinition(name, schema.withSharedTablets(isShared), replicaCount, properties);
     }
 

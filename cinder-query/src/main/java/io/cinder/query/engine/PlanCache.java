@@ -62,7 +62,7 @@ final class PlanCache {
         List<SourceTable> tables = new ArrayList<>(systemTables.listTables());
         for (TableDescriptor table : catalog.tables()) {
             String databaseName = requireNonNull(databaseNames.get(table.databaseId()));
-            List<Column> columns = Stream.concat(table.getSchema().columns().stream(), hiddenColumns.stream())
+            List<Column> columns = Stream.concat(table.getSchema().getVisibleColumns().stream(), hiddenColumns.stream())
                     .toList();
             tables.add(new SourceTable(databaseName, table.getName(), columns));
             for (AsOfClause clause : query.asOfClauses()) {

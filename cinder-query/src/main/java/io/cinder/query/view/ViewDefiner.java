@@ -63,6 +63,9 @@ public final class ViewDefiner {
         this.query = query;
         PlanNode.Gather gather = findGather(query.root());
         table = requireNonNull(query.tables().get(gather.tableName())).descriptor();
+        if (table.getSchema().isKeyTable()) {
+            throw createRefusal("it reads a PRIMARY KEY or UNIQUE KEY table");
+        }
         baseColumns = table.getSchema().columns();
         PlanNode.TabletScan scan = gather.getScan();
         if (!baseColumns.containsAll(scan.columns())) {

@@ -65,7 +65,7 @@ public record CreateTableAsExecutor(QueryExecutor queries, InsertExecutor insert
             context.callCoordinator(
                     new CreateTable(UUID.randomUUID(), databaseName, staging, /* ifNotExists= */ false));
             StatementResult result = inserts.insertResult(
-                    databaseName, staging.name(), staging.schema().columns(), rows, context);
+                    databaseName, staging.name(), staging.schema().getVisibleColumns(), rows, context);
             context.callCoordinator(
                     new RenameTable(UUID.randomUUID(), databaseName, staging.name(), name, /* swaps= */ false));
             return result;

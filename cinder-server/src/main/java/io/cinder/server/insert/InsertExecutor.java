@@ -9,10 +9,13 @@ import io.cinder.core.id.Fingerprint;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.KeyTableRules;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
 import io.cinder.format.convert.BatchFrame;
+import io.cinder.format.convert.DeleteFlag;
 import io.cinder.load.pipeline.FingerprintHasher;
 import io.cinder.load.pipeline.InputQueue;
 import io.cinder.load.push.PushOptions;
@@ -277,13 +280,26 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
         Set<Column> columns = new LinkedHashSet<>();
         for (String name : names) {
             Column column = schema.findColumn(name)
+                    .or(() -> findDeleteFlag(name, schema))
                     .orElseThrow(
                             () -> new CinderException(ErrorCode.INVALID_QUERY, "Unknown column '%s'".formatted(name)));
             if (!columns.add(column)) {
                 throw new CinderException(ErrorCode.INVALID_QUERY, "Column '%s' is listed twice".formatted(name));
             }
         }
-        return names.isEmpty() ? schema.columns() : List.copyOf(columns);
+        if (names.isEmpty()) {
+            return schema.getVisibleColumns();
+        }
+        KeyTableRules.checkSequenceSupplied(schema, names);
+        return List.copyOf(columns);
+    }
+
+    /// The rows reach the load with this field, as those of a connector do.
+    private static Optional<Column> findDeleteFlag(String name, TableSchema schema) {
+        return DeleteFlag.CONNECTOR.getNames().stream()
+                .filter(flagName -> schema.isKeyTable() && flagName.equalsIgnoreCase(name))
+                .findFirst()
+                .map(flagName -> new Column(-1, flagName, DataType.TINYINT, true));
     }
 
     /// Reads the first batch, so that most errors precede the transaction, and a slow aggregate is no stalled upload.

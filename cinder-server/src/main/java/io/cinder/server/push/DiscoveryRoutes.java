@@ -57,10 +57,10 @@ public final class DiscoveryRoutes {
         exchange.getAccount().checkAnyPrivilege(databaseName, tableName);
         TableDefinition table =
                 takeSnapshot().catalog().getTable(databaseName, tableName).definition();
-        List<ColumnView> columns = table.schema().columns().stream()
+        List<ColumnView> columns = table.schema().getVisibleColumns().stream()
                 .map(column -> describeColumn(table, column))
                 .toList();
-        sendData(exchange, new SchemaView(200, "DUP_KEYS", columns));
+        sendData(exchange, new SchemaView(200, table.schema().isKeyTable() ? "UNIQUE_KEYS" : "DUP_KEYS", columns));
     }
 
     private void sendBackends(HttpExchange exchange) {

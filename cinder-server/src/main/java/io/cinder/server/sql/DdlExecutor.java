@@ -3,6 +3,7 @@ package io.cinder.server.sql;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.CurrentTimeDefault;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.protocol.ddl.AlterColumns;
 import io.cinder.protocol.ddl.CreateDatabase;
@@ -137,7 +138,17 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
                         case DdlStatement.AddColumn add ->
                             new AlterColumns.Add(ColumnDefaults.normalizeColumn(add.column(), zone), add.comment());
                         case DdlStatement.ModifyColumn modify ->
-                            new AlterColumns.Widen(modify.column(), modify.hasAttributes(), modify.comment());
+                            new AlterColumns.Widen(
+                                    CurrentTimeDefault.isUsedBy(modify.column())
+                                            ? modify.column()
+                                            : ColumnDefaults.normalizeColumn(modify.column(), zone),
+                                    modify.hasAttributes(),
+                                    modify.comment());
+                        case DdlStatement.RenameColumn rename -> {
+                            Feature.COLUMN_CHANGES.checkEnabled(
+                                    context.readCatalog().featureLevel());
+                            yield new AlterColumns.Rename(rename.name(), rename.newName());
+                        }
                         case DdlStatement.DropColumn drop -> new AlterColumns.Drop(drop.name());
                     });
         }

@@ -164,12 +164,12 @@ public final class InformationSchema {
                 .addColumn("DECIMAL_DIGITS", BIGINT, VisibleColumn::getNumericScale);
     }
 
-    /// The sort key appears as a non-unique index.
+    /// The sort key appears as a non-unique index, or as the primary key of a key table.
     private static ResultTable<VisibleColumn> defineStatistics() {
         return defineColumnIdentity()
-                .addNumber("NON_UNIQUE", _ -> 1)
+                .addNumber("NON_UNIQUE", column -> column.isInKeyTable() ? 0 : 1)
                 .addText("INDEX_SCHEMA", column -> column.table().databaseName())
-                .addText("INDEX_NAME", _ -> SORT_KEY_INDEX_NAME)
+                .addText("INDEX_NAME", VisibleColumn::getIndexName)
                 .addNumber("SEQ_IN_INDEX", VisibleColumn::sortPosition)
                 .addText("COLLATION", _ -> "A")
                 .addNulls(BIGINT, "CARDINALITY", "SUB_PART")

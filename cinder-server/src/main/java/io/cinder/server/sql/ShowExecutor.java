@@ -4,6 +4,7 @@ import io.cinder.core.schema.DataType;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.GetClusterStatus.NodeStatus;
 import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.query.QueryEngine;
@@ -38,12 +39,19 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
 
     private static final ResultTable<VisibleColumn> INDEXES = new ResultTable<VisibleColumn>()
             .addText("Table", column -> column.table().getName())
-            .addNumber("Non_unique", _ -> 1)
-            .addText("Key_name", _ -> InformationSchema.SORT_KEY_INDEX_NAME)
+            .addNumber("Non_unique", column -> column.isInKeyTable() ? 0 : 1)
+            .addText("Key_name", VisibleColumn::getIndexName)
             .addNumber("Seq_in_index", VisibleColumn::sortPosition)
             .addText("Column_name", VisibleColumn::getName)
             .addText("Collation", _ -> "A")
             .addNulls(DataType.BIGINT, "Cardinality", "Sub_part");
+
+    /// StarRocks clients poll this. A change is complete when its statement returns, so each table lists its last one.
+    private static final ResultTable<VisibleTable> COLUMN_CHANGES = new ResultTable<VisibleTable>()
+            .addNumber("JobId", table -> table.descriptor().getSchema().version())
+            .addText("TableName", VisibleTable::getName)
+            .addText("State", _ -> "FINISHED")
+            .addText("Msg", _ -> "");
 
     private static final ResultTable<NodeStatus> BACKENDS = new ResultTable<NodeStatus>()
             .addText("Name", node -> node.descriptor().name())
@@ -117,6 +125,8 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
                 new LayoutListing(show.table(), context).showPartitions(createMeter(context), filter);
             case ShowStatement.Tablets show ->
                 new LayoutListing(show.table(), context).showTablets(node.metadata(), filter);
+            case ShowStatement.ColumnChanges show ->
+                COLUMN_CHANGES.createResult(listAlteredTables(show, context), filter);
             case ShowStatement.Engines _ -> ENGINES.createResult(List.of(InformationSchema.ENGINE), filter);
             case ShowStatement.CharacterSets _ ->
                 CHARACTER_SETS.createResult(List.of(InformationSchema.CHARACTER_SET), filter);
@@ -125,6 +135,14 @@ public final class ShowExecutor implements StatementExecutor<ShowStatement> {
                 BACKENDS.createResult(
                         context.callCoordinator(new GetClusterStatus()).nodes(), filter);
         };
+    }
+
+    private static List<VisibleTable> listAlteredTables(ShowStatement.ColumnChanges show, StatementContext context) {
+        DatabaseDescriptor database = context.readDatabase(show.databaseName());
+        return VisibleTable.listTables(context.readCatalog(), context.getAccount()).stream()
+                .filter(table -> table.descriptor().databaseId().equals(database.id())
+                        && table.descriptor().getSchema().version() > 1)
+                .toList();
     }
 
     private static StatementResult showTables(ShowStatement.Tables show, StatementContext context) {

@@ -40,19 +40,14 @@ public final class SqlRoutes {
     public void registerRoutes(Router router) {
         router.addRoute(HttpMethod.POST, "/api/sql", this::executeRequest);
         tokens.registerRoutes(router);
+        new DorisSqlRoutes(statements).registerRoutes(router);
     }
 
     private void executeRequest(HttpExchange exchange) throws IOException {
         SessionRegistry sessions = statements.getSessions();
-        Session session = sessions.openSession(
-                sessions.allocateSessionId(),
-                exchange.getAccount(),
-                exchange.getClientAddress(),
-                exchange::abortResponse);
+        Session session = openSession(sessions, exchange);
         try {
-            session.markSingleStatement();
             applyParameters(exchange, session);
-            exchange.addDisconnectListener(() -> session.cancelStatement("the client disconnected"));
             ResponseStream response = exchange.openResponseStream(HttpExchange.JSON_CONTENT_TYPE);
             try {
                 statements.executeStatement(
@@ -70,6 +65,18 @@ public final class SqlRoutes {
         } finally {
             sessions.closeSession(session);
         }
+    }
+
+    /// Opens the session of one request, which the caller closes.
+    static Session openSession(SessionRegistry sessions, HttpExchange exchange) {
+        Session session = sessions.openSession(
+                sessions.allocateSessionId(),
+                exchange.getAccount(),
+                exchange.getClientAddress(),
+                exchange::abortResponse);
+        session.markSingleStatement();
+        exchange.addDisconnectListener(() -> session.cancelStatement("the client disconnected"));
+        return session;
     }
 
     /// Any other parameter is a system variable, so a misspelled one is an error.
@@ -149,7 +156,7 @@ public final class SqlRoutes {
         }
     }
 
-    private static void writeValue(JsonGenerator json, @Nullable Object value) throws IOException {
+    static void writeValue(JsonGenerator json, @Nullable Object value) throws IOException {
         switch (value) {
             case null -> json.writeNull();
             case Long number -> json.writeNumber(number);

@@ -5,8 +5,10 @@ import com.google.common.primitives.Ints;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.CurrentTimeDefault;
+import io.cinder.core.schema.KeyTableRules;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.format.OptionReader;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.metadata.ColumnOrder;
 import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.TableDefinition;
@@ -56,6 +58,14 @@ public final class TableProperties {
                     ErrorCode.UNSUPPORTED,
                     "Table properties %s are not supported: remove them; the supported ones are %s, %s"
                             .formatted(unsupportedKeys, REPLICATION_NUM, String.join(", ", STORED_KEYS)));
+        }
+        if (statement.schema().isKeyTable()) {
+            Feature.KEY_TABLES.checkEnabled(featureLevel);
+            OptionReader.checkOption(
+                    !Boolean.parseBoolean(properties.get(TableDefinition.SHARED_TABLETS_PROPERTY)),
+                    "A key table cannot have shared_tablets=true, because the rows of a key must be in one tablet");
+            KeyTableRules.checkSchema(statement.schema());
+            throw new CinderException(ErrorCode.UNSUPPORTED, "PRIMARY KEY and UNIQUE KEY tables are not supported yet");
         }
         checkDistribution(statement.schema(), properties);
         checkFlags(properties);

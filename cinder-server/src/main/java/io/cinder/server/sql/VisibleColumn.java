@@ -81,6 +81,16 @@ record VisibleColumn(VisibleRelation table, Column column, int position, int sor
     }
 
     String getKeyKind() {
-        return sortPosition > 0 ? "DUP" : "";
+        return sortPosition == 0 ? "" : isInKeyTable() ? "PRI" : "DUP";
+    }
+
+    /// Returns the name of the index that stands for the sort key.
+    String getIndexName() {
+        return isInKeyTable() ? "PRIMARY" : InformationSchema.SORT_KEY_INDEX_NAME;
+    }
+
+    boolean isInKeyTable() {
+        return table instanceof VisibleTable base
+                && base.descriptor().getSchema().isKeyTable();
     }
 }

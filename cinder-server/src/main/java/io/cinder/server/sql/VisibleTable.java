@@ -46,7 +46,7 @@ record VisibleTable(String databaseName, TableDescriptor descriptor) implements 
     @Override
     public List<VisibleColumn> listColumns() {
         List<VisibleColumn> columns = new ArrayList<>();
-        for (Column column : descriptor.getSchema().columns()) {
+        for (Column column : descriptor.getSchema().getVisibleColumns()) {
             columns.add(new VisibleColumn(
                     this,
                     column,

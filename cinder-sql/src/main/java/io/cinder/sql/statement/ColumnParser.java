@@ -11,9 +11,11 @@ import java.util.Locale;
 
 /// Parses column definitions and types.
 public final class ColumnParser {
-    /// It suggests no other table type, because a program that relies on keys would then store wrong totals.
-    static final String KEY_TABLE_REFUSAL =
-            "a load never replaces or combines rows with equal keys, so upserts, changelogs and pre-aggregation would give wrong totals";
+    static final String CONSTRAINT_REFUSAL =
+            "no load fails for a repeated key; PRIMARY KEY (columns) after the column list defines a table in which a row replaces that of its key";
+
+    static final String AGGREGATION_REFUSAL =
+            "a load never adds up rows with equal keys; use a materialized view for totals, or UNIQUE KEY to replace rows";
 
     private static final int MAX_NAME_LENGTH = 256;
     /// The hidden column that traces a row to its load.
@@ -31,6 +33,10 @@ public final class ColumnParser {
     /// Parses `name type [[NOT] NULL] [DEFAULT value]`, with the attributes in either order. The default is returned
     /// as written; the caller validates it, because its meaning depends on the table's time zone.
     public static Column parseColumn(TokenCursor tokens, int columnId) {
+        return parseAttributes(tokens, columnId, parseName(tokens));
+    }
+
+    static String parseName(TokenCursor tokens) {
         String name = tokens.parseIdentifier();
         if (name.isBlank() || name.length() > MAX_NAME_LENGTH || name.equalsIgnoreCase(RESERVED_NAME)) {
             throw new CinderException(
@@ -38,6 +44,10 @@ public final class ColumnParser {
                     "Invalid column name '%s': expected 1 to %d characters, other than %s"
                             .formatted(name, MAX_NAME_LENGTH, RESERVED_NAME));
         }
+        return name;
+    }
+
+    private static Column parseAttributes(TokenCursor tokens, int columnId, String name) {
         DataType type = parseType(tokens);
         boolean notNull = parseNotNull(tokens);
         boolean defaultsToNull = tokens.accept("DEFAULT NULL");
@@ -73,8 +83,8 @@ public final class ColumnParser {
         boolean notNull = !tokens.accept("NULL") && tokens.accept("NOT NULL");
         tokens.refuse("use a wider signed type", "UNSIGNED", "ZEROFILL");
         tokens.refuse("loads must supply the value", "AUTO_INCREMENT", "GENERATED", "AS", "ON UPDATE");
-        tokens.refuse(
-                KEY_TABLE_REFUSAL, "PRIMARY KEY", "UNIQUE", "SUM", "MIN", "MAX", "REPLACE", "REPLACE_IF_NOT_NULL");
+        tokens.refuse(CONSTRAINT_REFUSAL, "PRIMARY KEY", "UNIQUE");
+        tokens.refuse(AGGREGATION_REFUSAL, "SUM", "MIN", "MAX", "REPLACE", "REPLACE_IF_NOT_NULL");
         return notNull;
     }
 

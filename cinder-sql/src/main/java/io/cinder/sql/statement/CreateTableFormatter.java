@@ -22,10 +22,10 @@ public final class CreateTableFormatter {
         // SQLAlchemy warns about every line after the one that closes the column list.
         var clauses = new StringJoiner(" ");
         clauses.add("CREATE TABLE " + SqlText.quoteIdentifier(tableName) + " "
-                + schema.columns().stream()
+                + schema.getVisibleColumns().stream()
                         .map(column -> formatColumn(column, properties))
                         .collect(Collectors.joining(",\n  ", "(\n  ", "\n)")));
-        clauses.add("DUPLICATE KEY " + formatColumnNames(schema, schema.sortColumnIds()));
+        clauses.add(selectKeyClause(schema) + " " + formatColumnNames(schema, schema.sortColumnIds()));
         String comment = properties.get(TableComments.TABLE_KEY);
         if (comment != null) {
             clauses.add("COMMENT " + SqlText.quoteString(comment));
@@ -41,14 +41,28 @@ public final class CreateTableFormatter {
                 ? "RANDOM"
                 : "HASH " + formatColumnNames(schema, schema.hashColumnIds());
         clauses.add("DISTRIBUTED BY " + distribution + " BUCKETS " + schema.bucketCount());
+        Map<String, String> allProperties = new TreeMap<>(properties);
+        schema.findSequenceColumn()
+                .ifPresent(column -> allProperties.put(CreateTableParser.SEQUENCE_PROPERTY, column.name()));
         clauses.add("PROPERTIES "
-                + new TreeMap<>(properties)
-                        .entrySet().stream()
-                                .filter(property -> !TableComments.isCommentKey(property.getKey()))
-                                .map(property -> SqlText.quoteString(property.getKey()) + " = "
-                                        + SqlText.quoteString(property.getValue()))
-                                .collect(Collectors.joining(", ", "(", ")")));
+                + allProperties.entrySet().stream()
+                        .filter(property -> !TableComments.isCommentKey(property.getKey()))
+                        .map(property -> SqlText.quoteString(property.getKey()) + " = "
+                                + SqlText.quoteString(property.getValue()))
+                        .collect(Collectors.joining(", ", "(", ")")));
         return clauses.toString();
+    }
+
+    /// The two clauses of a key table differ only in whether the key can be NULL.
+    private static String selectKeyClause(TableSchema schema) {
+        if (!schema.isKeyTable()) {
+            return "DUPLICATE KEY";
+        }
+        return schema.columns().stream()
+                        .anyMatch(column ->
+                                column.nullable() && schema.sortColumnIds().contains(column.id()))
+                ? CreateTableParser.UNIQUE_KEY
+                : CreateTableParser.PRIMARY_KEY;
     }
 
     private static String formatColumn(Column column, Map<String, String> properties) {

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /// Parses what follows the table name in `CREATE TABLE`, in the spellings of Doris and StarRocks.
 final class CreateTableParser {
+    static final String PRIMARY_KEY = "PRIMARY KEY";
+    static final String UNIQUE_KEY = "UNIQUE KEY";
+    static final String SEQUENCE_PROPERTY = "function_column.sequence_col";
+
     /// For `BUCKETS AUTO`: enough tablets to scan a partition in parallel, and few enough to keep small loads cheap.
     private static final int DEFAULT_BUCKET_COUNT = 16;
     /// Doris sorts by this many leading columns when a table states no key.
@@ -28,6 +32,7 @@ final class CreateTableParser {
     private final Map<String, String> comments = new TreeMap<>();
     private final List<String> ignoredHints = new ArrayList<>();
     private final Set<String> seenClauses = new HashSet<>();
+    private @Nullable String keyClause;
     private List<Integer> keyColumnIds = List.of();
     private List<Integer> orderColumnIds = List.of();
     private @Nullable List<Integer> hashColumnIds;
@@ -51,7 +56,11 @@ final class CreateTableParser {
             parseClause();
         }
         Partitioning partitioning = partitionClause == null ? null : resolvePartitioning(partitionClause);
-        List<Integer> sortColumnIds = orderColumnIds.isEmpty() ? keyColumnIds : orderColumnIds;
+        boolean isKeyTable = PRIMARY_KEY.equals(keyClause) || UNIQUE_KEY.equals(keyClause);
+        if (isKeyTable && !orderColumnIds.isEmpty() && !orderColumnIds.equals(keyColumnIds)) {
+            ignoredHints.add("ORDER BY (a key table is sorted by its key)");
+        }
+        List<Integer> sortColumnIds = orderColumnIds.isEmpty() || isKeyTable ? keyColumnIds : orderColumnIds;
         var schema = new TableSchema(
                 1,
                 columns,
@@ -59,7 +68,43 @@ final class CreateTableParser {
                 hashColumnIds == null ? sortColumnIds : hashColumnIds,
                 bucketCount,
                 partitioning);
+        String sequenceName = properties.remove(SEQUENCE_PROPERTY);
+        if (isKeyTable) {
+            schema = defineKeyTable(schema, sequenceName);
+        } else if (sequenceName != null) {
+            throw createInvalidError("Property %s requires PRIMARY KEY or UNIQUE KEY".formatted(SEQUENCE_PROPERTY));
+        }
         return new DdlStatement.CreateTable(table, ifNotExists, schema, properties, comments, ignoredHints);
+    }
+
+    private TableSchema defineKeyTable(TableSchema schema, @Nullable String sequenceName) {
+        if (properties.containsKey("function_column.sequence_type")) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "Property function_column.sequence_type is not supported: define a column, and name it in "
+                            + SEQUENCE_PROPERTY);
+        }
+        return schema.mapColumns(column -> PRIMARY_KEY.equals(keyClause) && keyColumnIds.contains(column.id())
+                        ? new Column(column.id(), column.name(), column.type(), false, column.defaultValue())
+                        : column)
+                .toKeyTable(
+                        sequenceName == null
+                                ? null
+                                : getColumn(sequenceName, SEQUENCE_PROPERTY).id());
+    }
+
+    private boolean acceptKeyClause() {
+        for (String clause : List.of("DUPLICATE KEY", PRIMARY_KEY, UNIQUE_KEY)) {
+            if (acceptClause(clause)) {
+                if (keyClause != null) {
+                    throw createInvalidError("A table cannot have both %s and %s".formatted(keyClause, clause));
+                }
+                keyClause = clause;
+                keyColumnIds = parseColumnIds(clause);
+                return true;
+            }
+        }
+        return false;
     }
 
     private String parseColumnOrIndex() {
@@ -69,7 +114,7 @@ final class CreateTableParser {
             ignoredHints.add("INDEX " + name);
             return name;
         }
-        tokens.refuse(ColumnParser.KEY_TABLE_REFUSAL, "PRIMARY KEY", "UNIQUE KEY", "UNIQUE INDEX", "UNIQUE (");
+        tokens.refuse(ColumnParser.CONSTRAINT_REFUSAL, "PRIMARY KEY", "UNIQUE KEY", "UNIQUE INDEX", "UNIQUE (");
         tokens.refuse(
                 "tables have no constraints; write a column of this name in backticks",
                 "FOREIGN KEY",
@@ -88,14 +133,14 @@ final class CreateTableParser {
 
     private void parseClause() {
         refuseQuery();
-        tokens.refuse(ColumnParser.KEY_TABLE_REFUSAL, "UNIQUE KEY", "AGGREGATE KEY", "PRIMARY KEY");
-
+        tokens.refuse(ColumnParser.AGGREGATION_REFUSAL, "AGGREGATE KEY");
+        if (acceptKeyClause()) {
+            return;
+        }
         if (acceptClause("ENGINE")) {
             tokens.accept("=");
             tokens.expect("OLAP");
-        } else if (acceptClause("DUPLICATE KEY")) {
-            keyColumnIds = parseColumnIds("DUPLICATE KEY");
-        } else if (acceptClause("ORDER BY")) {
+        } else if (acceptClause("ORDER BY", "CLUSTER BY")) {
             orderColumnIds = parseColumnIds("ORDER BY");
         } else if (acceptClause("COMMENT")) {
             tokens.accept("=");
@@ -110,7 +155,7 @@ final class CreateTableParser {
             tokens.parseProperties().forEach(this::addProperty);
         } else {
             throw tokens.createError(
-                    "ENGINE, DUPLICATE KEY, COMMENT, PARTITION BY, DISTRIBUTED BY, ORDER BY or PROPERTIES");
+                    "ENGINE, DUPLICATE KEY, PRIMARY KEY, UNIQUE KEY, COMMENT, PARTITION BY, DISTRIBUTED BY, ORDER BY or PROPERTIES");
         }
     }
 

@@ -5,6 +5,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -72,7 +73,11 @@ public final class DdlParser {
             return Optional.of(new DdlStatement.SetProperties(table, tokens.parseProperties()));
         }
 
-        tokens.refuse("only tables can be renamed", "RENAME COLUMN", "RENAME PARTITION", "RENAME ROLLUP");
+        tokens.refuse("only tables and columns can be renamed", "RENAME PARTITION", "RENAME ROLLUP");
+        if (Stream.of("ADD COLUMN", "DROP COLUMN", "MODIFY COLUMN", "RENAME COLUMN")
+                .anyMatch(tokens::isAt)) {
+            return Optional.of(parseAlterColumns(tokens, table));
+        }
         if (tokens.accept("RENAME TO", "RENAME AS", "RENAME")) {
             return Optional.of(parseRename(tokens, table, /* swaps= */ false));
         }
@@ -81,13 +86,6 @@ public final class DdlParser {
         }
         if (tokens.accept("SWAP WITH")) {
             return Optional.of(parseRename(tokens, table, /* swaps= */ true));
-        }
-        if (Stream.of("ADD COLUMN", "DROP COLUMN", "MODIFY COLUMN").anyMatch(tokens::isAt)) {
-            return Optional.of(new DdlStatement.AlterColumns(
-                    table,
-                    tokens.parseList(() -> parseColumnChanges(tokens)).stream()
-                            .flatMap(List::stream)
-                            .toList()));
         }
         if (!tokens.accept("DROP PARTITION")) {
             return Optional.empty();
@@ -117,7 +115,23 @@ public final class DdlParser {
                 LabelClause.parseClause(tokens, swaps ? List.of(table.name(), newName.name()) : List.of()));
     }
 
+    private static DdlStatement parseAlterColumns(TokenCursor tokens, QualifiedName table) {
+        List<DdlStatement.ColumnChange> changes = tokens.parseList(() -> parseColumnChanges(tokens)).stream()
+                .flatMap(List::stream)
+                .toList();
+        // The change is complete when the statement returns, so the timeout of a StarRocks job has no effect.
+        if (tokens.accept("PROPERTIES") && !tokens.parseProperties().keySet().equals(Set.of("timeout"))) {
+            throw new CinderException(ErrorCode.UNSUPPORTED, "A column change takes no property other than timeout");
+        }
+        return new DdlStatement.AlterColumns(table, changes);
+    }
+
     private static List<DdlStatement.ColumnChange> parseColumnChanges(TokenCursor tokens) {
+        if (tokens.accept("RENAME COLUMN")) {
+            String name = tokens.parseIdentifier();
+            tokens.accept("TO");
+            return List.of(new DdlStatement.RenameColumn(name, ColumnParser.parseName(tokens)));
+        }
         if (tokens.accept("MODIFY COLUMN")) {
             return List.of(parseModifiedColumn(tokens));
         }
@@ -131,8 +145,9 @@ public final class DdlParser {
     }
 
     private static DdlStatement.ColumnChange parseModifiedColumn(TokenCursor tokens) {
-        // The attributes follow the name, the type and its parenthesized length.
-        Token afterType = tokens.peekToken(tokens.peekToken(2).matches("(") ? 5 : 2);
+        // The attributes follow the name, the type and its one or two parameters.
+        Token afterType = tokens.peekToken(
+                !tokens.peekToken(2).matches("(") ? 2 : tokens.peekToken(4).matches(",") ? 7 : 5);
         boolean hasAttributes = Stream.of("NULL", "NOT", "DEFAULT").anyMatch(afterType::matches);
         Column column = ColumnParser.parseColumn(tokens, 0);
         return new DdlStatement.ModifyColumn(

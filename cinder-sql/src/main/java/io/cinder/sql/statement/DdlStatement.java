@@ -47,6 +47,8 @@ public sealed interface DdlStatement {
     record ModifyColumn(
             Column column, boolean hasAttributes, @Nullable String comment) implements ColumnChange {}
 
+    record RenameColumn(String name, String newName) implements ColumnChange {}
+
     record DropColumn(String name) implements ColumnChange {}
 
     record DropTable(QualifiedName table, boolean ifExists, boolean force) implements DdlStatement {}

@@ -57,7 +57,11 @@ public final class FileLoadParser {
     }
 
     private FileLoadStatement.DataDescription parseDescription() {
-        tokens.refuse("tables keep all rows, and loads only append or overwrite", "MERGE", "DELETE");
+        for (String mergeType : List.of("MERGE", "DELETE")) {
+            if (tokens.accept(mergeType)) {
+                addOption("merge_type", mergeType);
+            }
+        }
         tokens.expect("DATA INFILE", "APPEND DATA INFILE");
         List<String> patterns = tokens.parseParenthesizedList(tokens::parseString);
         tokens.refuse("it applies only to aggregate tables", "NEGATIVE");
@@ -91,9 +95,15 @@ public final class FileLoadParser {
         } else if (tokens.accept("SET")) {
             columnItems.addAll(tokens.parseParenthesizedList(tokens::parseExpressionText));
         } else if (tokens.accept("PRECEDING FILTER")) {
-            addOption("preceding_filter", tokens.parseExpressionText("WHERE", "SET", "PROPERTIES"));
+            addOption(
+                    "preceding_filter",
+                    tokens.parseExpressionText("WHERE", "SET", "DELETE ON", "ORDER BY", "PROPERTIES"));
         } else if (tokens.accept("WHERE")) {
-            addOption("where", tokens.parseExpressionText("PROPERTIES"));
+            addOption("where", tokens.parseExpressionText("DELETE ON", "ORDER BY", "PROPERTIES"));
+        } else if (tokens.accept("DELETE ON")) {
+            addOption("delete", tokens.parseExpressionText("WHERE", "ORDER BY", "PROPERTIES"));
+        } else if (tokens.accept("ORDER BY")) {
+            addOption(CreateTableParser.SEQUENCE_PROPERTY, tokens.parseIdentifier());
         } else if (tokens.accept("PROPERTIES")) {
             tokens.parseProperties().forEach(this::addOption);
         } else if (tokens.isAt("(") && tokens.peekToken(2).matches("=")) {

@@ -13,9 +13,7 @@ public final class InsertParser {
     private InsertParser() {}
 
     public static Optional<InsertStatement> parseStatement(TokenCursor tokens) {
-        tokens.refuse(
-                "tables have no keys by which rows could be skipped, and an invalid row fails its statement",
-                "INSERT IGNORE");
+        tokens.refuse("a repeated key adds or replaces a row, and an invalid row fails its statement", "INSERT IGNORE");
         boolean overwrites = tokens.accept("INSERT OVERWRITE TABLE", "INSERT OVERWRITE");
         if (!overwrites && !tokens.accept("INSERT INTO", "INSERT")) {
             return Optional.empty();
@@ -39,7 +37,8 @@ public final class InsertParser {
     private static InsertStatement.Source parseSource(TokenCursor tokens) {
         if (tokens.accept("VALUES", "VALUE")) {
             List<List<Item>> rows = tokens.parseList(() -> tokens.parseParenthesizedList(() -> parseItem(tokens)));
-            tokens.refuse(ColumnParser.KEY_TABLE_REFUSAL, "ON DUPLICATE KEY");
+            tokens.refuse(
+                    "in a PRIMARY KEY or UNIQUE KEY table, a plain INSERT replaces the whole row", "ON DUPLICATE KEY");
             return new InsertStatement.ValuesSource(rows);
         }
         return new InsertStatement.QuerySource(QueryStatement.parseStatement(tokens)

@@ -3,6 +3,7 @@ package io.cinder.sql.statement;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -72,7 +73,17 @@ public final class RoutineLoadParser {
     }
 
     private static Map<String, String> parseClause(TokenCursor tokens) {
-        tokens.refuse("tables keep every row", "WITH MERGE", "WITH DELETE", "DELETE ON", "ORDER BY");
+        for (String mergeType : List.of("MERGE", "DELETE")) {
+            if (tokens.accept("WITH " + mergeType)) {
+                return Map.of("merge_type", mergeType);
+            }
+        }
+        if (tokens.accept("DELETE ON")) {
+            return Map.of("delete", parseCondition(tokens));
+        }
+        if (tokens.accept("ORDER BY")) {
+            return Map.of(CreateTableParser.SEQUENCE_PROPERTY, tokens.parseIdentifier());
+        }
         if (tokens.accept("COLUMNS TERMINATED BY")) {
             return Map.of("column_separator", tokens.parseString());
         }
@@ -98,6 +109,7 @@ public final class RoutineLoadParser {
     }
 
     private static String parseCondition(TokenCursor tokens) {
-        return tokens.parseExpressionText("WHERE", "PARTITION (", "PROPERTIES (", "FROM KAFKA");
+        return tokens.parseExpressionText(
+                "WHERE", "DELETE ON", "ORDER BY", "PARTITION (", "PROPERTIES (", "FROM KAFKA");
     }
 }

@@ -44,6 +44,9 @@ public final class ShowParser {
         if (tokens.accept("TABLETS", "TABLET")) {
             return new ShowStatement.Tablets(parseTableClause(tokens), RowFilter.parse(tokens));
         }
+        if (tokens.accept("ALTER TABLE COLUMN")) {
+            return new ShowStatement.ColumnChanges(parseDatabaseClause(tokens), RowFilter.parse(tokens));
+        }
         if (tokens.accept("ENGINES", "STORAGE ENGINES")) {
             return new ShowStatement.Engines(RowFilter.parse(tokens));
         }

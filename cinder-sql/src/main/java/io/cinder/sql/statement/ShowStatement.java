@@ -26,6 +26,8 @@ public sealed interface ShowStatement {
 
     record Tablets(QualifiedName table, RowFilter filter) implements ShowStatement {}
 
+    record ColumnChanges(@Nullable String databaseName, RowFilter filter) implements ShowStatement {}
+
     record Engines(RowFilter filter) implements ShowStatement {}
 
     record CharacterSets(RowFilter filter) implements ShowStatement {}

@@ -11,7 +11,11 @@ public final class UnsupportedStatements {
 
     /// Throws `UNSUPPORTED` for a known statement of Doris, StarRocks or MySQL, and returns a syntax error otherwise.
     public static CinderException diagnoseStatement(TokenCursor tokens) {
-        tokens.refuse("rows are immutable; use DELETE or REVERT LOAD, then load again", "UPDATE", "REPLACE", "MERGE");
+        tokens.refuse(
+                "INSERT the whole row into a PRIMARY KEY or UNIQUE KEY table; for other tables, use DELETE or REVERT LOAD, then load again",
+                "UPDATE",
+                "REPLACE",
+                "MERGE");
 
         tokens.refuse("read the rows with SELECT", "EXPORT");
         tokens.refuse("push the file over HTTP, or use LOAD LABEL", "LOAD DATA", "COPY INTO");

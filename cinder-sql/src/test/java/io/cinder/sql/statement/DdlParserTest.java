@@ -69,7 +69,7 @@ class DdlParserTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            (a INT) UNIQUE KEY (a)                         | UNIQUE KEY is not supported
+            (a INT UNIQUE)                                 | UNIQUE is not supported
             (a INT) AGGREGATE KEY (a)                      | AGGREGATE KEY is not supported
             (a INT, b BIGINT SUM)                          | SUM is not supported
             (a INT, PRIMARY KEY (a))                       | PRIMARY KEY is not supported

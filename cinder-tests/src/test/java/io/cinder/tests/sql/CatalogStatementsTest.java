@@ -132,7 +132,7 @@ class CatalogStatementsTest {
         assertThat(cluster.queryRows(database, "SELECT LENGTH(note) FROM sales ORDER BY id"))
                 .containsExactly("1", "50");
         assertThat(executeSql("SHOW CREATE TABLE sales")).containsIgnoringCase("VARCHAR(50) NOT NULL DEFAULT");
-        for (String definition : List.of("note VARCHAR(49)", "note STRING NULL", "id BIGINT")) {
+        for (String definition : List.of("note VARCHAR(49)", "note STRING NULL", "id SMALLINT")) {
             assertThat(executeSql("ALTER TABLE sales MODIFY COLUMN " + definition))
                     .contains("UNSUPPORTED");
         }
