@@ -18,8 +18,8 @@ seed, but not their distributions.
 The machines' counters come from the servers' own `/metrics`, not from an agent, so a run needs nothing on a node's machine
 except the source of the file load.
 
-**Limits.** The log holds every answer, about 1 KB for 100 products, and the report keeps all logs in memory. At 5,000 queries
-a second for 15 minutes, it needs a heap of about 16 GB. The largest store's shard has 14% of the rows, which bounds the speedup
+**Limits.** The log first held every row, about 1 KB for 100 products, which at 5,000 queries a second was too much to collect and
+to keep in memory. A ranking is now a 64-bit digest, beside the rows that tie at its limit. The largest store's shard has 14% of the rows, which bounds the speedup
 of the check at about 7. Snapshots are compared with earlier responses only within one client.
 
 `SnapshotCheckerTest` shows that the check fails for a lost batch, an early batch, each changed value and a missing group.

@@ -3,13 +3,14 @@ package io.cinder.bench.distributed;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.Waits;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 
 /// Sends queries with random parameters to random nodes, and records their answers. Thread-safe.
 record DashboardClient(ClientContext context) {
-    /// The last scans may have to wait for repairs.
-    private static final Duration REPLICA_SCAN_TIMEOUT = Duration.ofMinutes(2);
+    /// A full scan takes long, and the last ones may have to wait for repairs.
+    private static final Duration FULL_SCAN_TIMEOUT = Duration.ofMinutes(2);
 
     void sendQuery(QueryKind kind, long scheduledNanos) {
         SalesQuery query = SalesQuery.drawQuery(kind, context.recentReceiptId().get(), ThreadLocalRandom.current());
@@ -18,13 +19,26 @@ record DashboardClient(ClientContext context) {
         recordQuery(query, scheduledNanos, minSnapshot, sendRequest(request, context.requestTimeout()));
     }
 
+    /// Runs one full scan after another, each at most once a second.
+    void repeatFullScans(long startNanos, long endNanos) {
+        for (long nextNanos = startNanos; nextNanos - endNanos < 0; ) {
+            Waits.sleepUntil(nextNanos);
+            long minSnapshot = context.newestSnapshot().get();
+            RawResponse response =
+                    sendRequest(createRequest(SalesQuery.FULL_SCAN, FULL_SCAN_TIMEOUT), FULL_SCAN_TIMEOUT);
+            recordQuery(SalesQuery.FULL_SCAN, nextNanos, minSnapshot, response);
+            nextNanos = Math.max(
+                    System.nanoTime(), nextNanos + Duration.ofSeconds(1).toNanos());
+        }
+    }
+
     void scanAllReplicas() {
         for (int replicaNumber = 0; replicaNumber < context.database().getReplicaCount(); replicaNumber++) {
             long startNanos = System.nanoTime();
             long minSnapshot = context.newestSnapshot().get();
             RawRequest request =
-                    createRequest(SalesQuery.FULL_SCAN, REPLICA_SCAN_TIMEOUT).withReplica(replicaNumber);
-            RawResponse response = sendRequest(request, REPLICA_SCAN_TIMEOUT);
+                    createRequest(SalesQuery.FULL_SCAN, FULL_SCAN_TIMEOUT).withReplica(replicaNumber);
+            RawResponse response = sendRequest(request, FULL_SCAN_TIMEOUT);
             recordQuery(
                     SalesQuery.FULL_SCAN,
                     startNanos,
@@ -57,7 +71,7 @@ record DashboardClient(ClientContext context) {
                             .formatted(query, snapshot, minSnapshot));
         }
         RunLog log = context.log();
-        log.appendEvent(new RunEvent.Query(
+        log.appendEvent(RunEvent.Query.of(
                 query,
                 log.toMicros(scheduledNanos),
                 log.toMicros(response.endNanos()),

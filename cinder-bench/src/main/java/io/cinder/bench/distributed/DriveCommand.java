@@ -83,6 +83,9 @@ public final class DriveCommand extends BaseCommand {
     @Nullable
     Integer bucketCount;
 
+    @Option(names = "--views", description = "Create materialized views for top-products, store-hours and categories.")
+    boolean createsViews;
+
     @Option(
             names = "--batch-size",
             converter = Quantities.SizeConverter.class,
@@ -133,6 +136,10 @@ public final class DriveCommand extends BaseCommand {
             var shape = new SalesTable.Shape(
                     bucketCount == null ? database.getNodeCount() : bucketCount, BodyFormat.CSV, 1, 1, 1);
             database.createTable(SalesQuery.TABLE, shape, 0);
+            if (createsViews) {
+                SalesQuery.listViewStatements()
+                        .forEach(sql -> database.getClient().executeQuery(databaseName, sql));
+            }
             long seed = new Random().nextLong();
             var start = new RunEvent.Start(
                     String.valueOf(startEpochSecond == null ? seed : startEpochSecond),
@@ -198,11 +205,19 @@ public final class DriveCommand extends BaseCommand {
                         phase.pushesPerSecond() / clientCount,
                         gateway.getLeadTime(),
                         scheduledNanos -> gateway.startPush(scheduledNanos, platformTasks)));
-                phase.queriesPerSecond()
-                        .forEach((kind, rate) -> schedules.startTask(() -> schedule.runArrivals(
-                                rate / clientCount,
-                                Duration.ZERO,
-                                scheduledNanos -> queries.startTask(() -> dashboard.sendQuery(kind, scheduledNanos)))));
+                phase.queriesPerSecond().forEach((kind, rate) -> {
+                    if (kind == QueryKind.FULL_SCANS) {
+                        for (int index = clientIndex; index < rate; index += clientCount) {
+                            schedules.startTask(
+                                    () -> dashboard.repeatFullScans(schedule.startNanos, schedule.endNanos));
+                        }
+                        return;
+                    }
+                    schedules.startTask(() -> schedule.runArrivals(
+                            rate / clientCount,
+                            Duration.ZERO,
+                            scheduledNanos -> queries.startTask(() -> dashboard.sendQuery(kind, scheduledNanos))));
+                });
                 if (events != null) {
                     schedules.startTask(() -> schedule.runArrivals(
                             (double) phase.eventBytesPerSecond() / clientCount / EventProducer.APPEND_BYTES,

@@ -21,7 +21,7 @@ record Phase(
         long eventBytesPerSecond,
         int fileCount) {
     static final String SYNTAX =
-            "name=NAME,duration=60s and any of pushes, top-products, store-hours, store-minute, receipts and categories (a second), events (such as 100MB, a second) and files (a count)";
+            "name=NAME,duration=60s and any of pushes, top-products, store-hours, store-minute, receipts and categories (a second), full-scans (at a time), events (such as 100MB, a second) and files (a count)";
 
     static final class Converter implements ITypeConverter<Phase> {
         @Override

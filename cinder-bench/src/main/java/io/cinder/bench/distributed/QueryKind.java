@@ -12,8 +12,10 @@ enum QueryKind {
     STORE_MINUTE,
     /// The totals of one receipt, by the table's hash key.
     RECEIPTS,
-    /// A full scan: the totals of each category.
-    CATEGORIES;
+    /// The totals of each category.
+    CATEGORIES,
+    /// The same, never from a materialized view. Its setting is the number that run at a time, and not a rate.
+    FULL_SCANS;
 
     String getOptionName() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');

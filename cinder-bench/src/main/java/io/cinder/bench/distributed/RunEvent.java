@@ -7,6 +7,7 @@ import io.cinder.bench.workload.SalesGenerator;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// A line of a client's log. Times are microseconds since the epoch, on that client's clock.
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -61,10 +62,31 @@ sealed interface RunEvent {
     record ServerMillis(int begin, int write, int commit) {}
 
     /// @param outcome [#ANSWERED] or an error code
-    /// @param rows see [SalesQuery#encodeRows]
-    record Query(SalesQuery query, long scheduledMicros, long endMicros, String outcome, long snapshot, long[] rows)
+    /// @param rows see [SalesQuery#encodeRows]; empty if there is a `ranking`
+    record Query(
+            SalesQuery query,
+            long scheduledMicros,
+            long endMicros,
+            String outcome,
+            long snapshot,
+            long[] rows,
+            @Nullable Ranking ranking)
             implements RunEvent {
         static final String ANSWERED = "ANSWERED";
+
+        static Query of(
+                SalesQuery query, long scheduledMicros, long endMicros, String outcome, long snapshot, long[] rows) {
+            return query.kind() == QueryKind.TOP_PRODUCTS
+                    ? new Query(
+                            query,
+                            scheduledMicros,
+                            endMicros,
+                            outcome,
+                            snapshot,
+                            new long[0],
+                            Ranking.summarizeRows(rows))
+                    : new Query(query, scheduledMicros, endMicros, outcome, snapshot, rows, null);
+        }
 
         boolean hasAnswer() {
             return outcome.equals(ANSWERED);

@@ -4,11 +4,14 @@ import static io.cinder.bench.workload.ReceiptCursor.OPENING_HOUR;
 import static io.cinder.bench.workload.ReceiptCursor.OPEN_HOUR_COUNT;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableMap;
 import io.cinder.bench.workload.Products;
 import io.cinder.bench.workload.ReceiptCursor;
 import io.cinder.bench.workload.SalesTotal;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
@@ -23,7 +26,22 @@ record SalesQuery(QueryKind kind, int storeId, int startMinute, int endMinute, l
     /// A result row in [#encodeRows] is a group key, a row count and an amount in cents.
     static final int VALUES_PER_ROW = 3;
 
-    static final SalesQuery FULL_SCAN = new SalesQuery(QueryKind.CATEGORIES, 0, 0, 0, 0);
+    static final SalesQuery FULL_SCAN = new SalesQuery(QueryKind.FULL_SCANS, 0, 0, 0, 0);
+
+    /// The keys of the materialized views that answer [QueryKind#TOP_PRODUCTS], [QueryKind#STORE_HOURS] and
+    /// [QueryKind#CATEGORIES], by name.
+    private static final Map<String, String> VIEW_KEYS = ImmutableMap.of(
+            "store_products", "sale_date, store_id, sku",
+            "store_hours", "sale_date, store_id, date_trunc('hour', sold_at)",
+            "categories", "sale_date, category");
+
+    static List<String> listViewStatements() {
+        return VIEW_KEYS.entrySet().stream()
+                .map(view ->
+                        "CREATE MATERIALIZED VIEW IF NOT EXISTS %s AS SELECT %s, COUNT(*), SUM(amount) FROM %s GROUP BY %2$s"
+                                .formatted(view.getKey(), view.getValue(), TABLE))
+                .toList();
+    }
 
     /// Draws every store and period with equal probability.
     static SalesQuery drawQuery(QueryKind kind, long receiptId, RandomGenerator random) {
@@ -42,7 +60,7 @@ record SalesQuery(QueryKind kind, int storeId, int startMinute, int endMinute, l
                         0);
             case STORE_MINUTE -> new SalesQuery(kind, storeId, minute, minute + 1, 0);
             case RECEIPTS -> new SalesQuery(kind, 0, 0, 0, receiptId);
-            case CATEGORIES -> FULL_SCAN;
+            case CATEGORIES, FULL_SCANS -> new SalesQuery(kind, 0, 0, 0, 0);
         };
     }
 
@@ -58,6 +76,8 @@ record SalesQuery(QueryKind kind, int storeId, int startMinute, int endMinute, l
                         .formatted(totals, storeId, formatTime(day, startMinute), formatTime(day, endMinute));
             case RECEIPTS -> "SELECT store_id, %s AND receipt_id = %d GROUP BY store_id".formatted(totals, receiptId);
             case CATEGORIES -> "SELECT category, %s GROUP BY category".formatted(totals);
+            // Every row has a positive quantity, which no view knows.
+            case FULL_SCANS -> "SELECT category, %s AND quantity > 0 GROUP BY category".formatted(totals);
         };
     }
 
@@ -67,7 +87,7 @@ record SalesQuery(QueryKind kind, int storeId, int startMinute, int endMinute, l
                 .flatMapToLong(row -> {
                     long groupKey = switch (kind) {
                         case TOP_PRODUCTS -> Products.findRank(row.path(0).asText());
-                        case CATEGORIES ->
+                        case CATEGORIES, FULL_SCANS ->
                             Products.CATEGORIES.indexOf(row.path(0).asText());
                         case STORE_HOURS, STORE_MINUTE, RECEIPTS -> row.path(0).asLong(-1);
                     };

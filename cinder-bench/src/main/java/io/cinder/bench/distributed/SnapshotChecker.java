@@ -2,6 +2,7 @@ package io.cinder.bench.distributed;
 
 import static io.cinder.bench.distributed.SalesQuery.VALUES_PER_ROW;
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 
 import io.cinder.bench.workload.ReceiptCursor;
 import io.cinder.bench.workload.SalesGenerator;
@@ -77,45 +78,44 @@ final class SnapshotChecker {
     }
 
     private void compareGroups(RunEvent.Query answer, Map<Long, SalesTotal> expectedGroups) {
-        Map<Long, SalesTotal> actualGroups = decodeGroups(answer);
+        Map<Long, SalesTotal> actualGroups = decodeGroups(answer.rows());
         if (!actualGroups.equals(expectedGroups) || actualGroups.size() != answer.rows().length / VALUES_PER_ROW) {
             recordError(answer, "the groups are %s; expected %s".formatted(actualGroups, expectedGroups));
         }
     }
 
-    /// Products with equal amounts may come in any order, and either may be cut off.
     private static Optional<String> findRankingError(RunEvent.Query answer, StoreShard shard) {
-        long[] rows = answer.rows();
-        int rowCount = rows.length / VALUES_PER_ROW;
+        Ranking ranking = requireNonNull(answer.ranking());
         int storeId = answer.query().storeId();
-        if (rowCount > SalesQuery.ROW_LIMIT || decodeGroups(answer).size() != rowCount) {
-            return Optional.of("rowCount=%d exceeds the limit, or a product repeats".formatted(rowCount));
+        Map<Long, SalesTotal> tiedGroups = decodeGroups(ranking.tiedRows());
+        if (ranking.rowCount() > SalesQuery.ROW_LIMIT
+                || !ranking.isOrdered()
+                || tiedGroups.size() != ranking.tiedRows().length / VALUES_PER_ROW) {
+            return Optional.of("rowCount=%d exceeds the limit, the rows are out of order, or a product repeats"
+                    .formatted(ranking.rowCount()));
         }
-        long previousCents = Long.MAX_VALUE;
-        for (int offset = 0; offset < rows.length; offset += VALUES_PER_ROW) {
-            var actual = new SalesTotal(rows[offset + 1], rows[offset + 2]);
-            SalesTotal expected =
-                    rows[offset] < 0 ? SalesTotal.ZERO : shard.getProductTotal(storeId, (int) rows[offset]);
-            if (!actual.equals(expected) || actual.rowCount() == 0 || actual.amountCents() > previousCents) {
-                return Optional.of("productRank=%d is out of order, or has %s; expected %s"
-                        .formatted(rows[offset], actual, expected));
+        for (Map.Entry<Long, SalesTotal> group : tiedGroups.entrySet()) {
+            int rank = Math.toIntExact(group.getKey());
+            SalesTotal expected = rank < 0 ? SalesTotal.ZERO : shard.getProductTotal(storeId, rank);
+            if (!group.getValue().equals(expected) || expected.rowCount() == 0) {
+                return Optional.of("productRank=%d has %s; expected %s".formatted(rank, group.getValue(), expected));
             }
-            previousCents = actual.amountCents();
         }
-        long maxOmittedCents = rowCount < SalesQuery.ROW_LIMIT ? 0 : previousCents;
-        long actualCount = IntStream.range(0, rowCount)
-                .filter(index -> rows[VALUES_PER_ROW * index + 2] > maxOmittedCents)
-                .count();
-        int expectedCount = shard.countProductsAbove(storeId, maxOmittedCents);
-        return actualCount == expectedCount
+        Ranking expected = shard.summarizeProductsAbove(storeId, ranking.getCutoffCents());
+        int actualCount = ranking.rowCount() - tiedGroups.size();
+        return actualCount == expected.rowCount() && ranking.digest() == expected.digest()
                 ? Optional.empty()
-                : Optional.of("%d products have more than amountCents=%d; expected %d"
-                        .formatted(actualCount, maxOmittedCents, expectedCount));
+                : Optional.of("%d products have more than amountCents=%d, with digest=%x; expected %d, with digest=%x"
+                        .formatted(
+                                actualCount,
+                                ranking.getCutoffCents(),
+                                ranking.digest(),
+                                expected.rowCount(),
+                                expected.digest()));
     }
 
-    private static Map<Long, SalesTotal> decodeGroups(RunEvent.Query answer) {
+    private static Map<Long, SalesTotal> decodeGroups(long[] rows) {
         Map<Long, SalesTotal> groups = new HashMap<>();
-        long[] rows = answer.rows();
         for (int offset = 0; offset < rows.length; offset += VALUES_PER_ROW) {
             groups.put(rows[offset], new SalesTotal(rows[offset + 1], rows[offset + 2]));
         }

@@ -79,7 +79,7 @@ final class StoreShard {
                     groups.merge(minute / 60L, minutes.getTotal(minute), SalesTotal::plus);
                 }
             }
-            case CATEGORIES -> {
+            case CATEGORIES, FULL_SCANS -> {
                 for (int index = 0; index < Products.CATEGORIES.size(); index++) {
                     groups.put((long) index, categories.getTotal(index));
                 }
@@ -95,13 +95,17 @@ final class StoreShard {
         return getProducts(storeId).getTotal(productRank);
     }
 
-    int countProductsAbove(int storeId, long amountCents) {
+    Ranking summarizeProductsAbove(int storeId, long amountCents) {
         long[] values = getProducts(storeId).values();
         int productCount = 0;
+        long digest = 0;
         for (int index = 1; index < values.length; index += 2) {
-            productCount += values[index] > amountCents ? 1 : 0;
+            if (values[index] > amountCents) {
+                productCount++;
+                digest += Ranking.hashRow(index / 2, values[index - 1], values[index]);
+            }
         }
-        return productCount;
+        return new Ranking(productCount, true, digest, new long[0]);
     }
 
     private void addReceipt(Store store, ReceiptCursor receipts, int lineCount) {

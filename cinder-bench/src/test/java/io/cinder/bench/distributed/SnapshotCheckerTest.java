@@ -3,6 +3,7 @@ package io.cinder.bench.distributed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import io.cinder.bench.workload.Products;
 import io.cinder.bench.workload.SalesBatch;
 import io.cinder.bench.workload.SalesGenerator;
@@ -70,6 +71,19 @@ class SnapshotCheckerTest {
         assertThat(findErrors(query, 20, answer)).singleElement().asString().contains("products have more than");
     }
 
+    @Test
+    void rejectsRankingWithChangedLastRowOrOrder() {
+        SalesQuery query = createQuery(QueryKind.TOP_PRODUCTS);
+        long[] answer = computeAnswer(query, rows);
+        long[] changed = answer.clone();
+        changed[changed.length - 2]++;
+        long[] rotated = answer.clone();
+        Longs.rotate(rotated, SalesQuery.VALUES_PER_ROW, 0, 10 * SalesQuery.VALUES_PER_ROW);
+
+        assertThat(findErrors(query, 20, changed)).singleElement().asString().contains("productRank=");
+        assertThat(findErrors(query, 20, rotated)).singleElement().asString().contains("out of order");
+    }
+
     /// The query selects a row of the largest store in the second batch.
     private SalesQuery createQuery(QueryKind kind) {
         String[] row = rows.reversed().stream()
@@ -82,13 +96,13 @@ class SnapshotCheckerTest {
             case STORE_HOURS -> new SalesQuery(kind, 1, 8 * 60, 22 * 60, 0);
             case STORE_MINUTE -> new SalesQuery(kind, 1, minute, minute + 1, 0);
             case RECEIPTS -> new SalesQuery(kind, 0, 0, 0, Long.parseLong(row[4]));
-            case CATEGORIES -> SalesQuery.FULL_SCAN;
+            case CATEGORIES, FULL_SCANS -> new SalesQuery(kind, 0, 0, 0, 0);
         };
     }
 
     private List<String> findErrors(SalesQuery query, long snapshot, long[] answer) {
         return SnapshotChecker.findErrors(
-                batches, List.of(new RunEvent.Query(query, 0, 0, RunEvent.Query.ANSWERED, snapshot, answer)));
+                batches, List.of(RunEvent.Query.of(query, 0, 0, RunEvent.Query.ANSWERED, snapshot, answer)));
     }
 
     private static long[] computeAnswer(SalesQuery query, List<String[]> rows) {
@@ -102,7 +116,7 @@ class SnapshotCheckerTest {
                             case TOP_PRODUCTS -> Products.findRank(row[1]);
                             case STORE_HOURS, STORE_MINUTE -> getMinute(row) / 60;
                             case RECEIPTS -> Integer.parseInt(row[0]);
-                            case CATEGORIES -> Products.CATEGORIES.indexOf(row[7]);
+                            case CATEGORIES, FULL_SCANS -> Products.CATEGORIES.indexOf(row[7]);
                         },
                         row -> SalesTotal.of(1, new BigDecimal(row[10])),
                         SalesTotal::plus));

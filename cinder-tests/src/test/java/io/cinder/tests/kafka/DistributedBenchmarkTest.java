@@ -48,7 +48,8 @@ class DistributedBenchmarkTest {
                             "--kafka=" + broker.getAddress(),
                             "--file-url=http://127.0.0.1:" + filePort,
                             FILE_SIZE,
-                            "--phase=name=day,duration=3s,pushes=10,events=2MB,files=5,top-products=10,store-hours=10,store-minute=5,receipts=5,categories=2");
+                            "--phase=name=day,duration=3s,pushes=10,events=2MB,files=5,top-products=10,store-hours=10,store-minute=5,receipts=5,categories=2,full-scans=1",
+                            "--views");
                     assertThat(output.exitCode()).as(output.text()).isZero();
                 }));
             } finally {
