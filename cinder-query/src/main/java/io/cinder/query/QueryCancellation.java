@@ -1,9 +1,11 @@
 package io.cinder.query;
 
+import java.util.concurrent.CompletableFuture;
+
 /// Lets another thread stop one query, which then fails with `QUERY_CANCELLED`. Thread-safe.
 public final class QueryCancellation {
     private final Runnable evictionAction;
-    private volatile boolean cancelled;
+    private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
 
     public QueryCancellation() {
         this(() -> {});
@@ -20,10 +22,15 @@ public final class QueryCancellation {
     }
 
     public void cancel() {
-        cancelled = true;
+        cancellation.complete(null);
+    }
+
+    /// Runs `listener` on the cancelling thread.
+    public void addListener(Runnable listener) {
+        var _ = cancellation.thenRun(listener);
     }
 
     public boolean isCancelled() {
-        return cancelled;
+        return cancellation.isDone();
     }
 }

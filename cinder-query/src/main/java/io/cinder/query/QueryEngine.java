@@ -4,6 +4,7 @@ import io.cinder.core.id.PartitionId;
 import io.cinder.protocol.metadata.TableSnapshot;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /// Runs `SELECT`, `WITH` and `EXPLAIN` statements. Thread-safe. Calls block, so the event loop must not make them.
@@ -12,6 +13,12 @@ public interface QueryEngine {
     ///
     /// @param parameters one value per `?`, as an object that [io.cinder.core.schema.Values] lists
     QueryResult executeQuery(String sql, List<? extends @Nullable Object> parameters, QuerySession session);
+
+    /// Starts `sql` if it differs from a recent short query only in the literals of its `WHERE`, and needs no wait for
+    /// its admission. Unlike the other methods, it never blocks.
+    ///
+    /// @param sql any statement
+    Optional<StartedQuery> tryStartQuery(String sql, QuerySession session);
 
     /// Returns what `COUNT(*)` gives for each partition of `table`, and omits those that cannot be scanned now.
     ///

@@ -212,12 +212,12 @@ public final class NodeServer {
 
     private StatementService createStatementService() {
         var slowQueries = new SlowQueryLog(Duration.ofMillis(options.slowQueryMillis));
+        var queries = new QueryExecutor(engine, process.authenticator);
         var statements = new StatementService(
-                node, process.authenticator, process.clientMemory.tokens(), slowQueries, process.registry);
+                node, process.authenticator, process.clientMemory.tokens(), slowQueries, queries, process.registry);
         ClusterSessions sessions = process.createOnEventLoop(
                 () -> new ClusterSessions(node, statements.getSessions(), slowQueries, engine::listScanUsage));
         statements.registerFamily(CoordinatorStatement::parseStatement, new CoordinatorExecutor());
-        var queries = new QueryExecutor(engine, process.authenticator);
         statements.registerFamily(QueryStatement::parseStatement, queries);
         statements.registerFamily(ViewStatement::parseStatement, new ViewExecutor(queries));
         statements.registerFamily(

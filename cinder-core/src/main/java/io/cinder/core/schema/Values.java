@@ -14,6 +14,8 @@ import java.util.Locale;
 /// The objects are `Boolean`, `Long` for every integer type, `Float`, `Double`, `BigDecimal`, `LocalDate`,
 /// `LocalDateTime` and `String`.
 public final class Values {
+    private static final int DATE_LENGTH = "0000-00-00".length();
+
     public static final long MICROS_PER_SECOND = 1_000_000;
     public static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
 
@@ -100,10 +102,23 @@ public final class Values {
             case FLOAT -> Float.parseFloat(text);
             case DOUBLE -> Double.parseDouble(text);
             case DECIMAL -> new BigDecimal(text);
-            case DATE -> LocalDate.parse(text);
-            case DATETIME -> LocalDateTime.parse(text, DATETIME_FORMAT);
+            case DATE -> text.length() == DATE_LENGTH ? parseDatePrefix(text) : LocalDate.parse(text);
+            case DATETIME ->
+                text.length() == DATE_LENGTH + " 00:00:00".length()
+                        ? parseDatePrefix(text)
+                                .atTime(parseTwoDigits(text, 11), parseTwoDigits(text, 14), parseTwoDigits(text, 17))
+                        : LocalDateTime.parse(text, DATETIME_FORMAT);
             case CHAR, VARCHAR, STRING -> text;
         };
+    }
+
+    /// Each query reads its constants several times, and a formatter takes far more code.
+    private static LocalDate parseDatePrefix(String text) {
+        return LocalDate.of(Integer.parseInt(text, 0, 4, 10), parseTwoDigits(text, 5), parseTwoDigits(text, 8));
+    }
+
+    private static int parseTwoDigits(String text, int offset) {
+        return Integer.parseInt(text, offset, offset + 2, 10);
     }
 
     /// Equals [#DATETIME_FORMAT], which is too slow for large results.

@@ -53,6 +53,15 @@ final class ConcurrencyLimit {
         return Uninterruptibles.awaitUninterruptibly(start, TARGET_TIME) || endWait(userName, start, earlierCount);
     }
 
+    /// Returns whether the query may run without a wait.
+    synchronized boolean tryStartAtOnce(String userName) {
+        boolean isFree = waitingCount == 0 && runningCount < (int) limit;
+        if (isFree) {
+            addRunningQueries(userName, 1);
+        }
+        return isFree;
+    }
+
     /// The result opens when the query may run.
     synchronized CountDownLatch requestStart(String userName) {
         var start = new CountDownLatch(1);

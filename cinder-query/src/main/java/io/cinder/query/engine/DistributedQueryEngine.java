@@ -1,9 +1,7 @@
 package io.cinder.query.engine;
 
-import static java.util.Objects.requireNonNullElseGet;
-
 import com.google.common.collect.Lists;
-import io.cinder.core.error.ErrorCode;
+import io.cinder.core.error.CinderException;
 import io.cinder.core.id.PartitionId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryShare;
@@ -13,6 +11,7 @@ import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.system.ThreadPriority;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
+import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
@@ -22,8 +21,7 @@ import io.cinder.query.QueryEngine;
 import io.cinder.query.QueryResult;
 import io.cinder.query.QuerySession;
 import io.cinder.query.QueryUsage;
-import io.cinder.query.ResultColumn;
-import io.cinder.query.StatementSnapshot;
+import io.cinder.query.StartedQuery;
 import io.cinder.query.SystemTable;
 import io.cinder.query.engine.QueryResolver.ResolvedQuery;
 import io.cinder.query.memory.MemoryAccount;
@@ -31,11 +29,7 @@ import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.OperatorFactory;
 import io.cinder.query.plan.JoinDistributor;
-import io.cinder.query.plan.JoinOptimizer;
-import io.cinder.query.plan.LimitPushdown;
 import io.cinder.query.plan.PlanNode;
-import io.cinder.query.plan.RowEstimator;
-import io.cinder.query.plan.TopGroupsPlanner;
 import io.cinder.query.routing.ScanAdmission;
 import io.cinder.query.routing.ScanOwner;
 import io.cinder.query.routing.ScanRouter;
@@ -44,40 +38,33 @@ import io.cinder.query.scan.DeleteCache;
 import io.cinder.query.scan.RemovedRowScanner;
 import io.cinder.query.scan.ScanService;
 import io.cinder.query.view.BackgroundScanner;
-import io.cinder.query.view.ViewRewriter;
+import io.cinder.sql.expression.Expression.Constant;
 import io.cinder.sql.expression.ExpressionBinder;
-import io.cinder.sql.expression.TypeRules;
-import io.cinder.sql.planner.ExplicitRounding;
-import io.cinder.sql.planner.LogicalPlan;
 import io.cinder.sql.planner.LogicalPlanner;
 import io.cinder.sql.planner.ParsedQuery;
 import io.cinder.sql.planner.PlanningBudget;
 import io.cinder.sql.planner.QueryEnvironment;
 import io.cinder.sql.planner.QueryParser;
-import io.cinder.sql.planner.Relation;
-import io.cinder.sql.planner.ScalarTranslator;
 import io.cinder.sql.planner.SourceTable;
 import io.cinder.sql.statement.TokenCursor;
 import io.cinder.storage.purge.RemovedRowFinder;
 import io.cinder.storage.purge.ResultFileTracker;
 import io.cinder.storage.replica.ReplicaReader;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Plans each query, takes its snapshot and starts it. Create it on the main event loop; then it is thread-safe.
@@ -87,6 +74,12 @@ public final class DistributedQueryEngine implements QueryEngine {
 
     private static final String WARM_UP_QUERY =
             "SELECT a, SUM(a), COUNT(*) FROM t WHERE a > 0 AND a IN (SELECT a FROM t) GROUP BY a ORDER BY 2 LIMIT 1";
+
+    private record BoundTemplate(
+            QueryTemplate template,
+            List<Constant> constants,
+            ExpressionBinder binder,
+            FilterTemplate.Conditions conditions) {}
 
     private final Environment environment;
     private final MetadataClient metadata;
@@ -103,6 +96,8 @@ public final class DistributedQueryEngine implements QueryEngine {
     private final AtomicLong lastQueryId;
     private final AsOfResolver asOfResolver;
     private final Histogram durations;
+    private final TemplateCache templates;
+    private final CounterDataPoint templateUseCount;
     private final SystemTableRegistry systemTables = new SystemTableRegistry();
     private final PlanCache plans = new PlanCache(systemTables);
 
@@ -142,6 +137,12 @@ public final class DistributedQueryEngine implements QueryEngine {
         backgroundScanner = new BackgroundScanner(
                 router, environment.scheduler(), node.environment().scheduler(), memoryPool);
         lastQueryId = new AtomicLong((long) node.incarnation().nodeId().value() << QUERY_COUNTER_BITS);
+        templates = new TemplateCache(environment.scheduler()::getNanoTime);
+        templateUseCount = Counter.builder()
+                .name("cinder_query_reused_plans_total")
+                .help("Queries that ran the plan of an earlier one, with other literals")
+                .withoutExemplars()
+                .register(registry);
         durations = Histogram.builder()
                 .name("cinder_query_duration_seconds")
                 .help("Time from planning until the result is closed")
@@ -230,24 +231,60 @@ public final class DistributedQueryEngine implements QueryEngine {
             ThreadPriority.lowerForQueries();
         }
         QueryDeadline deadline = startDeadline(session);
-        OverloadControl.Ticket ticket = deadline.runStep(() -> overloadControl.openTicket(sql, session, deadline));
+        QueryHistory.Shape shape = QueryHistory.computeShape(sql, session);
+        OverloadControl.Ticket ticket = deadline.runStep(() -> overloadControl.openTicket(shape, deadline));
+        QueryResources resources = openResources(deadline, ticket);
+        return resources.closeOnFailure(() -> {
+            admission.acquirePermit(resources, ticket.getOwner().getPriority().isLong());
+            recordStart(resources);
+            BoundTemplate bound = parameters.isEmpty() && ticket.isShort() ? bindTemplate(shape, sql, session) : null;
+            if (bound == null) {
+                return deadline.runStep(() -> planAndStart(sql, parameters, session, resources, ticket));
+            }
+            StartedQuery started = startTemplate(bound, sql, session, resources, ticket);
+            started.getCompletion().join();
+            return started.takeResult();
+        });
+    }
+
+    @Override
+    public Optional<StartedQuery> tryStartQuery(String sql, QuerySession session) {
+        if (sql.length() > QueryTemplate.MAX_TEXT_LENGTH) {
+            return Optional.empty();
+        }
+        QueryHistory.Shape shape = QueryHistory.computeShape(sql, session);
+        BoundTemplate bound = bindTemplate(shape, sql, session);
+        if (bound == null) {
+            return Optional.empty();
+        }
+        QueryDeadline deadline = startDeadline(session);
+        OverloadControl.Ticket ticket = overloadControl.tryOpenTicket(shape, deadline);
+        if (ticket == null) {
+            return Optional.empty();
+        }
+        QueryResources resources = openResources(deadline, ticket);
+        if (!admission.tryAcquirePermit(resources)) {
+            resources.close();
+            return Optional.empty();
+        }
+        recordStart(resources);
+        return Optional.of(startTemplate(bound, sql, session, resources, ticket));
+    }
+
+    private QueryResources openResources(QueryDeadline deadline, OverloadControl.Ticket ticket) {
         var resources = new QueryResources(
                 deadline,
                 memoryPool.openAccount("a query", deadline.getCpuMeter().getQueryId()));
         resources.addCleanupAction(ticket::close);
-        resources.addCleanupAction(() -> admission.releasePermit(resources));
-        resources.addCleanupAction(() ->
-                durations.observe(Unit.nanosToSeconds(deadline.getElapsedTime().toNanos())));
-        try {
-            admission.acquirePermit(resources, ticket.getOwner().getPriority().isLong());
-            return deadline.runStep(() -> startQuery(sql, parameters, session, resources, ticket));
-        } catch (StackOverflowError overflow) {
-            resources.close();
-            throw PlanningBudget.createNestingError(overflow);
-        } catch (RuntimeException | Error failure) {
-            resources.close();
-            throw failure;
-        }
+        return resources;
+    }
+
+    private void recordStart(QueryResources resources) {
+        resources.addCleanupAction(() -> {
+            admission.releasePermit(resources);
+            durations.observe(
+                    Unit.nanosToSeconds(resources.getDeadline().getElapsedTime().toNanos()));
+        });
     }
 
     @Override
@@ -258,9 +295,9 @@ public final class DistributedQueryEngine implements QueryEngine {
                 ResolvedQuery resolved = new QueryResolver(
                                 metadata, systemTables, plans, asOfResolver, session, deadline)
                         .resolveQuery(sql, List.of(), memory);
-                var views = new ViewRewriter(resolved.tables(), /* isEnabled= */ false);
-                PlanNode root = createPhysicalPlan(
-                        resolved, views, session, deadline, _ -> List.of(), /* broadcastsGroups= */ true);
+                PlanNode root = new QueryPlanner(
+                                resolved, session, deadline, createBinder(session), /* readsViews= */ false)
+                        .createPlan(_ -> List.of(), /* broadcastsGroups= */ true);
                 return new PlannedQuery(root, resolved.plan().getColumnNames(resolved.query()), resolved.tables());
             });
         } catch (StackOverflowError overflow) {
@@ -268,7 +305,86 @@ public final class DistributedQueryEngine implements QueryEngine {
         }
     }
 
-    private QueryResult startQuery(
+    private ExpressionBinder createBinder(QuerySession session) {
+        return QueryPlanner.createBinder(session, environment.wallClock());
+    }
+
+    /// Returns null unless a template serves the query. The planner then reports any error. It never blocks.
+    private @Nullable BoundTemplate bindTemplate(QueryHistory.Shape shape, String sql, QuerySession session) {
+        TemplateCache.Match match = templates.findTemplate(shape, sql, session, metadata.getCachedCatalog());
+        if (match == null) {
+            return null;
+        }
+        QueryTemplate template = match.template();
+        try {
+            session.accessCheck()
+                    .checkSelect(
+                            template.getTable().databaseName(),
+                            template.getTable().name(),
+                            null);
+        } catch (CinderException _) {
+            return null;
+        }
+        ExpressionBinder binder = createBinder(session);
+        FilterTemplate.Conditions conditions = template.bindConditions(binder, match.constants());
+        return conditions == null ? null : new BoundTemplate(template, match.constants(), binder, conditions);
+    }
+
+    private StartedQuery startTemplate(
+            BoundTemplate bound,
+            String sql,
+            QuerySession session,
+            QueryResources resources,
+            OverloadControl.Ticket ticket) {
+        QueryTemplate template = bound.template();
+        QueryDeadline deadline = resources.getDeadline();
+        var engine = new TemplateQuery.Engine() {
+            @Override
+            public RunningQuery createResult(
+                    QueryTemplate.Instance instance, ClusterSnapshot snapshot, Consumer<GatherOperator> onGather) {
+                templateUseCount.inc();
+                resources.getMemory().addBytes(QueryAdmission.BASE_QUERY_BYTES);
+                RunningQuery.Plan plan = (execution, context) -> createOperatorFactory(
+                                execution, context, ticket.getOwner(), session, _ -> instance.targets(), onGather)
+                        .createOperator(instance.root());
+                RunningQuery.Plan tablePlan = (execution, context) -> {
+                    var planner = new QueryPlanner(
+                            template.resolveQuery(bound.constants(), snapshot),
+                            session,
+                            deadline,
+                            bound.binder(),
+                            /* readsViews= */ false);
+                    return createOperatorFactory(
+                                    execution, context, ticket.getOwner(), session, planner::selectTablets, _ -> {})
+                            .createOperator(planner.createTablePlan());
+                };
+                return new RunningQuery(
+                        template.getColumns(),
+                        snapshot.logIndex(),
+                        List.of(plan),
+                        template.listViews().isEmpty() ? null : tablePlan,
+                        resources,
+                        ticket,
+                        arbiter);
+            }
+
+            @Override
+            public QueryResult planQuery() {
+                return deadline.runStep(() -> {
+                    deadline.checkActive();
+                    // Otherwise each query would take two snapshots for as long as a view has a gap.
+                    templates.removeTemplate(ticket.getShape(), template);
+                    return planAndStart(sql, List.of(), session, resources, ticket);
+                });
+            }
+        };
+        var query = new TemplateQuery(
+                environment.scheduler(), template, bound.conditions(), session, resources, ticket, engine);
+        query.start(metadata);
+        return query;
+    }
+
+    private QueryResult planAndStart(
             String sql,
             List<? extends @Nullable Object> parameters,
             QuerySession session,
@@ -280,52 +396,42 @@ public final class DistributedQueryEngine implements QueryEngine {
         ResolvedQuery resolved = new QueryResolver(metadata, systemTables, plans, asOfResolver, session, deadline)
                 .resolveQuery(sql, parameters, memory.openChild());
         ticket.recordSnapshot();
-        ParsedQuery query = resolved.query();
-        var views = new ViewRewriter(resolved.tables(), session.values().readsMaterializedViews());
-        // Each step of planning asks again, and keeps the scan of a gather unless it changes its conditions.
-        Map<String, Map<PlanNode.TabletScan, List<ScanTarget>>> selections = new HashMap<>();
-        Function<PlanNode.Gather, List<ScanTarget>> selectTablets = gather -> selections
-                .computeIfAbsent(gather.tableName(), _ -> new IdentityHashMap<>())
-                .computeIfAbsent(gather.getScan(), _ -> views.selectTablets(gather, session.replicaNumber()));
-        PlanNode root =
-                createPhysicalPlan(resolved, views, session, deadline, selectTablets, /* broadcastsGroups= */ true);
-
-        if (query.mode() == ParsedQuery.Mode.EXECUTE || query.mode() == ParsedQuery.Mode.EXPLAIN_ANALYZE) {
-            ticket.admitScans(root.listSteps().stream()
-                    .flatMap(step -> step instanceof PlanNode.Gather gather
-                            ? selectTablets.apply(gather).stream()
-                            : Stream.empty())
-                    .toList());
+        ParsedQuery.Mode mode = resolved.query().mode();
+        var planner = new QueryPlanner(
+                resolved,
+                session,
+                deadline,
+                createBinder(session),
+                session.values().readsMaterializedViews());
+        PlanNode root = planner.createPlan(/* broadcastsGroups= */ true);
+        if (ticket.isShort() && parameters.isEmpty() && QueryTemplate.supportsSession(session)) {
+            planner.createTemplate(sql, root)
+                    .ifPresent(template -> templates.addTemplate(ticket.getShape(), sql, session, template));
         }
-        var explainer = new PlanExplainer(gather -> selectTablets.apply(gather).size(), views::listNotes);
+        if (mode != ParsedQuery.Mode.EXPLAIN) {
+            ticket.admitScans(planner.listTargets(root));
+        }
+        var explainer =
+                new PlanExplainer(gather -> planner.selectTablets(gather).size(), planner.getViews()::listNotes);
         Function<Supplier<PlanNode>, RunningQuery.Plan> createPlan = getRoot -> (execution, context) -> {
-            OperatorFactory factory =
-                    createOperatorFactory(execution, context, ticket.getOwner(), session, selectTablets);
-            return switch (query.mode()) {
+            OperatorFactory factory = createOperatorFactory(
+                    execution, context, ticket.getOwner(), session, planner::selectTablets, _ -> {});
+            return switch (mode) {
                 case EXECUTE -> factory.createOperator(getRoot.get());
                 case EXPLAIN_ANALYZE ->
                     explainer.explainExecution(factory.createOperator(getRoot.get()), context.profile());
-                default -> explainer.explainPlan(getRoot.get());
+                case EXPLAIN -> explainer.explainPlan(getRoot.get());
             };
         };
         List<RunningQuery.Plan> plans = Lists.newArrayList(createPlan.apply(() -> root));
         if (JoinDistributor.hasBroadcastGroups(root)) {
-            plans.add(createPlan.apply(() -> createPhysicalPlan(
-                    resolved, views, session, deadline, selectTablets, /* broadcastsGroups= */ false)));
+            plans.add(createPlan.apply(() -> planner.createPlan(/* broadcastsGroups= */ false)));
         }
         return new RunningQuery(
-                query.mode() == ParsedQuery.Mode.EXECUTE
-                        ? describeColumns(query, resolved.plan(), root)
-                        : PlanExplainer.COLUMNS,
+                mode == ParsedQuery.Mode.EXECUTE ? planner.describeColumns(root) : PlanExplainer.COLUMNS,
                 resolved.snapshotIndex(),
                 plans,
-                views.hasUsedView()
-                        ? createPlan.apply(() -> {
-                            views.disableRewrite();
-                            return createPhysicalPlan(
-                                    resolved, views, session, deadline, selectTablets, /* broadcastsGroups= */ false);
-                        })
-                        : null,
+                planner.getViews().hasUsedView() ? createPlan.apply(planner::createTablePlan) : null,
                 resources,
                 ticket,
                 arbiter);
@@ -336,7 +442,8 @@ public final class DistributedQueryEngine implements QueryEngine {
             ExecutionContext rootContext,
             ScanOwner owner,
             QuerySession session,
-            Function<PlanNode.Gather, List<ScanTarget>> selectTablets) {
+            Function<PlanNode.Gather, List<ScanTarget>> selectTablets,
+            Consumer<GatherOperator> onGather) {
         QueryDeadline deadline = execution.getDeadline();
         return new OperatorFactory(
                 rootContext,
@@ -346,6 +453,7 @@ public final class DistributedQueryEngine implements QueryEngine {
                         var operator = new GatherOperator(
                                 router, owner, gather, selectTablets.apply(gather), deadline, context);
                         execution.addCleanupAction(operator::close);
+                        onGather.accept(operator);
                         return operator;
                     }
                     return systemTables.openTable((PlanNode.SystemScan) source, session);
@@ -367,73 +475,5 @@ public final class DistributedQueryEngine implements QueryEngine {
                                             return true;
                                         })))
                         .toList()));
-    }
-
-    private PlanNode createPhysicalPlan(
-            ResolvedQuery resolved,
-            ViewRewriter views,
-            QuerySession session,
-            QueryDeadline deadline,
-            Function<PlanNode.Gather, List<ScanTarget>> selectTablets,
-            boolean broadcastsGroups) {
-        LogicalPlan plan = resolved.plan();
-        StatementSnapshot statement = requireNonNullElseGet(session.statementSnapshot(), StatementSnapshot::new);
-        var binder = new ExpressionBinder(
-                session.timeZone(),
-                session.values().findFixedTime().orElseGet(() -> statement.getTime(environment.wallClock())),
-                session.storesResult() ? ExpressionBinder.Mode.STRICT : ExpressionBinder.Mode.QUERY);
-        int featureLevel = metadata.getCachedCatalog().featureLevel();
-
-        List<Integer> columnIds = plan.root().getColumnIds();
-        ScalarTranslator translator =
-                ScalarTranslator.of(binder, resolved.query().constants(), deadline::checkActive);
-
-        PlanNode translated = new PhysicalPlanner(translator, resolved.tables(), views, featureLevel)
-                .translateNode(plan.root(), session.storesResult() ? Set.copyOf(columnIds) : Set.of());
-        checkRounding(resolved, translated.getTypes(), session.exactColumnIndexes());
-        ToIntFunction<PlanNode.Gather> countTablets =
-                gather -> selectTablets.apply(gather).size();
-        ToIntFunction<PlanNode.Gather> countNodes = gather -> countNodes(selectTablets.apply(gather));
-        var estimator = new RowEstimator(resolved.tables());
-        PlanNode ordered = new JoinOptimizer(binder, estimator, deadline::checkActive).optimizePlan(translated);
-        PlanNode distributed = new TopGroupsPlanner(
-                        countNodes,
-                        gather -> views.readsView(gather) && countTablets.applyAsInt(gather) == 1,
-                        views::isZeroTest)
-                .addTopGroups(new JoinDistributor(estimator, countNodes, countTablets, broadcastsGroups)
-                        .distributeJoins(ordered));
-        return LimitPushdown.pushLimits(distributed);
-    }
-
-    private static void checkRounding(ResolvedQuery resolved, List<DataType> types, Set<Integer> exactColumnIndexes) {
-        Relation root = resolved.plan().root();
-        for (int index = 0; index < types.size(); index++) {
-            if (exactColumnIndexes.contains(index)
-                    && TypeRules.isFloatingPoint(types.get(index))
-                    && !ExplicitRounding.isStorable(root, root.getColumnIds().get(index))) {
-                throw ExplicitRounding.createRefusal(
-                        ErrorCode.INVALID_QUERY,
-                        "The value '%s'"
-                                .formatted(resolved.plan()
-                                        .getColumnNames(resolved.query())
-                                        .get(index)));
-            }
-        }
-    }
-
-    private static int countNodes(List<ScanTarget> targets) {
-        return (int) targets.stream()
-                .flatMap(target -> target.nodeIds().stream())
-                .distinct()
-                .limit(targets.size())
-                .count();
-    }
-
-    private static List<ResultColumn> describeColumns(ParsedQuery query, LogicalPlan plan, PlanNode root) {
-        List<String> names = plan.getColumnNames(query);
-        List<DataType> types = root.getTypes();
-        return IntStream.range(0, names.size())
-                .mapToObj(index -> new ResultColumn(names.get(index), types.get(index), plan.isNullable(index)))
-                .toList();
     }
 }

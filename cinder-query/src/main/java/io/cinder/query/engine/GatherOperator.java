@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /// Hands the pages of a [DistributedScan] from the event loop to the query's thread.
 final class GatherOperator implements Operator {
+    /// An event loop merges and sorts this much in under a millisecond, without other threads.
+    private static final int MAX_SMALL_RESULT_BYTES = 16 << 10;
+
     private final Scheduler scheduler;
     private final List<DataType> types;
     private final QueryDeadline deadline;
@@ -38,6 +41,7 @@ final class GatherOperator implements Operator {
     private final Map<TabletId, ReturnedRows> returnedRows = new HashMap<>();
     private Operator batches = EMPTY;
     private boolean hasLastBatches;
+    private @Nullable CompletableFuture<DistributedScan.Batches> prefetchedBatches;
 
     GatherOperator(
             ScanRouter router,
@@ -84,13 +88,24 @@ final class GatherOperator implements Operator {
         };
     }
 
+    /// Requests the first batches, on the loop of the scans. The result completes there, with whether they are all, and
+    /// are small. The next read throws any failure.
+    CompletableFuture<Boolean> prefetchBatches() {
+        prefetchedBatches = scan.thenCompose(DistributedScan::readBatches);
+        return prefetchedBatches.handle((first, failure) ->
+                failure == null && first.isLast() && first.getSizeBytes() <= MAX_SMALL_RESULT_BYTES);
+    }
+
     @Override
     public @Nullable ColumnBatch readBatch() {
         ColumnBatch batch = batches.readBatch();
         while (batch == null && !hasLastBatches) {
             batches = EMPTY;
-            DistributedScan.Batches next =
-                    deadline.awaitResult(scan.thenComposeAsync(DistributedScan::readBatches, scheduler));
+            DistributedScan.Batches next = deadline.awaitResult(
+                    prefetchedBatches == null
+                            ? scan.thenComposeAsync(DistributedScan::readBatches, scheduler)
+                            : prefetchedBatches);
+            prefetchedBatches = null;
             batches = Operator.concatenateOperators(next.parts().stream()
                     .map(part -> Operator.createLazily(() -> openPart(part)))
                     .toList());
@@ -121,6 +136,9 @@ final class GatherOperator implements Operator {
     }
 
     void close() {
-        var _ = scan.thenAcceptAsync(DistributedScan::close, scheduler);
+        // After its last batches, a scan holds only memory of this operator.
+        if (!hasLastBatches) {
+            var _ = scan.thenAcceptAsync(DistributedScan::close, scheduler);
+        }
     }
 }

@@ -6,7 +6,6 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.node.NodeContext;
-import io.cinder.query.QuerySession;
 import io.cinder.query.routing.ScanAdmission;
 import io.cinder.query.routing.ScanOwner;
 import io.cinder.query.routing.ScanTarget;
@@ -17,12 +16,13 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /// Refuses the queries for which the cluster has no time, before they send a scan. Thread-safe.
 ///
@@ -58,29 +58,38 @@ final class OverloadControl {
     }
 
     /// Blocks for under a second, and throws `OVERLOADED` if the query is refused by its shape.
-    Ticket openTicket(String sql, QuerySession session, QueryDeadline deadline) {
-        QueryHistory.Shape shape = QueryHistory.computeShape(sql, session);
-        QueryHistory.Estimate estimate = history.getEstimate(shape);
-        var priority = new ScanPriority(
-                session.user(),
-                estimate.scan().expectedNanos(),
-                ChronoUnit.MICROS.between(Instant.EPOCH, wallClock.instant()));
-        var ticket = new Ticket(shape, new ScanOwner(priority, deadline.getCpuMeter()), deadline);
-        ticket.checkBacklog(estimate.wideTablets());
-        if (estimate.isShort()) {
+    Ticket openTicket(QueryHistory.Shape shape, QueryDeadline deadline) {
+        var ticket = new Ticket(shape, history.getEstimate(shape), deadline);
+        ticket.awaitAdmission(ticket.requestShapeAdmission());
+        if (ticket.isShort()) {
             ticket.waitForStart();
         }
+        return ticket;
+    }
+
+    /// Returns null unless the query is short and may start at once. The caller then requests its admission.
+    @Nullable
+    Ticket tryOpenTicket(QueryHistory.Shape shape, QueryDeadline deadline) {
+        QueryHistory.Estimate estimate = history.getEstimate(shape);
+        if (!estimate.isShort() || !concurrency.tryStartAtOnce(shape.user())) {
+            return null;
+        }
+        var ticket = new Ticket(shape, estimate, deadline);
+        ticket.enterLimit();
         return ticket;
     }
 
     /// The admission of one query. One thread at a time.
     final class Ticket {
         private final QueryHistory.Shape shape;
+        private final QueryHistory.Estimate estimate;
         private final ScanOwner owner;
         private final QueryDeadline deadline;
         private List<List<NodeId>> tablets = List.of();
         private Duration admissionTime = Duration.ZERO;
-        private boolean isAdmitted;
+
+        /// The loop of the scans sets it too.
+        private volatile boolean isAdmitted;
 
         /// Whether the [ConcurrencyLimit] applies, which ends with the first rows, and whether it counts the query
         /// now.
@@ -89,10 +98,25 @@ final class OverloadControl {
         private boolean isCounted;
         private Duration startTime = Duration.ZERO;
 
-        private Ticket(QueryHistory.Shape shape, ScanOwner owner, QueryDeadline deadline) {
+        private Ticket(QueryHistory.Shape shape, QueryHistory.Estimate estimate, QueryDeadline deadline) {
             this.shape = shape;
-            this.owner = owner;
+            this.estimate = estimate;
             this.deadline = deadline;
+            Instant now = wallClock.instant();
+            long startMicros =
+                    TimeUnit.SECONDS.toMicros(now.getEpochSecond()) + TimeUnit.NANOSECONDS.toMicros(now.getNano());
+            owner = new ScanOwner(
+                    new ScanPriority(shape.user(), estimate.scan().expectedNanos(), startMicros),
+                    deadline.getCpuMeter());
+        }
+
+        QueryHistory.Shape getShape() {
+            return shape;
+        }
+
+        /// Returns whether earlier queries of this shape were short.
+        boolean isShort() {
+            return estimate.isShort();
         }
 
         ScanOwner getOwner() {
@@ -129,9 +153,23 @@ final class OverloadControl {
 
         /// Blocks for at most one probe, and throws `OVERLOADED` if the query may not read `targets`.
         void admitScans(List<ScanTarget> targets) {
+            awaitAdmission(requestScanAdmission(targets));
+            recordAdmission();
+        }
+
+        /// Fails with `OVERLOADED` if the nodes that this shape has lately read are too busy.
+        CompletableFuture<Void> requestShapeAdmission() {
+            return requestAdmission(estimate.wideTablets());
+        }
+
+        /// Like [#admitScans], without blocking. [#recordAdmission] follows its success.
+        CompletableFuture<Void> requestScanAdmission(List<ScanTarget> targets) {
             tablets = ScanAdmission.sampleReplicas(targets);
             admissionTime = deadline.getElapsedTime();
-            checkBacklog(tablets);
+            return requestAdmission(tablets);
+        }
+
+        void recordAdmission() {
             admittedCount.inc(tablets.isEmpty() ? 0 : 1);
         }
 
@@ -154,6 +192,10 @@ final class OverloadControl {
                 refusedCount.inc();
                 throw new CinderException(ErrorCode.OVERLOADED, "The node is busy with earlier queries; retry later");
             }
+            enterLimit();
+        }
+
+        private void enterLimit() {
             isLimited = true;
             isCounted = true;
         }
@@ -172,17 +214,23 @@ final class OverloadControl {
             return 2 * nodeIds.size() > metadata.getCachedNodes().size();
         }
 
-        private void checkBacklog(List<List<NodeId>> checkedTablets) {
+        private void awaitAdmission(CompletableFuture<Void> decision) {
+            deadline.awaitResult(decision.thenApply(_ -> true));
+        }
+
+        private CompletableFuture<Void> requestAdmission(List<List<NodeId>> checkedTablets) {
             if (isAdmitted || checkedTablets.isEmpty()) {
-                return;
+                return CompletableFuture.allOf();
             }
-            Optional<CinderException> refusal = deadline.awaitResult(
-                    admission.admitQuery(owner.getPriority(), checkedTablets, deadline.checkRemainingTime()));
-            if (refusal.isPresent()) {
-                refusedCount.inc();
-                throw refusal.get();
-            }
-            isAdmitted = true;
+            return admission
+                    .admitQuery(owner.getPriority(), checkedTablets, deadline.getRemainingTime())
+                    .thenAccept(refusal -> {
+                        if (refusal.isPresent()) {
+                            refusedCount.inc();
+                            throw refusal.get();
+                        }
+                        isAdmitted = true;
+                    });
         }
     }
 }

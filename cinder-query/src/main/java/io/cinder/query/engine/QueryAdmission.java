@@ -49,6 +49,19 @@ final class QueryAdmission {
         monitor.leave();
     }
 
+    /// Returns false instead of waiting.
+    boolean tryAcquirePermit(QueryResources query) {
+        if (!monitor.enterIf(hasCapacity)) {
+            return false;
+        }
+        boolean isFirst = getWaitingCount() == 0;
+        if (isFirst) {
+            arbiter.addQuery(query);
+        }
+        monitor.leave();
+        return isFirst;
+    }
+
     void releasePermit(QueryResources query) {
         monitor.enter();
         arbiter.removeQuery(query);

@@ -48,6 +48,11 @@ final class QueryDeadline {
         return Duration.ofNanos(scheduler.getNanoTime() - startNanos);
     }
 
+    /// The result is not positive after the timeout.
+    Duration getRemainingTime() {
+        return session.timeout().minus(getElapsedTime());
+    }
+
     /// Returns the remaining time, or throws if the query must stop.
     Duration checkActive() {
         Duration remainingTime = checkRemainingTime();
@@ -71,7 +76,7 @@ final class QueryDeadline {
         if (session.cancellation().isCancelled()) {
             throw new CinderException(ErrorCode.QUERY_CANCELLED, "The query was cancelled");
         }
-        Duration remainingTime = session.timeout().minus(getElapsedTime());
+        Duration remainingTime = getRemainingTime();
         if (!remainingTime.isPositive()) {
             throw new CinderException(
                     ErrorCode.TIMEOUT,

@@ -17,12 +17,14 @@ import io.cinder.query.QuerySession;
 import io.cinder.query.StatementSnapshot;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.view.ViewRewriter;
+import io.cinder.sql.expression.Expression.Constant;
 import io.cinder.sql.planner.ExpandedView;
 import io.cinder.sql.planner.LogicalPlan;
 import io.cinder.sql.planner.ParsedQuery;
 import io.cinder.sql.planner.PlanningBudget;
 import io.cinder.sql.planner.QueryEnvironment;
 import io.cinder.sql.planner.QueryParser;
+import io.cinder.sql.planner.SessionValues;
 import io.cinder.sql.planner.SourceTable;
 import io.cinder.sql.statement.TokenCursor;
 import java.util.ArrayList;
@@ -43,10 +45,46 @@ record QueryResolver(
         QuerySession session,
         QueryDeadline deadline) {
     /// @param tables the stored tables by qualified name, with their materialized views
-    record ResolvedQuery(ParsedQuery query, LogicalPlan plan, long snapshotIndex, Map<String, TableSnapshot> tables) {}
+    /// @param readsSession whether a constant is a system variable, or a function such as `USER()`
+    record ResolvedQuery(
+            ParsedQuery query,
+            LogicalPlan plan,
+            Catalog catalog,
+            long snapshotIndex,
+            Map<String, TableSnapshot> tables,
+            boolean readsSession) {}
 
     /// @param names the tables and views outside the system databases that the query and its views name
-    private record CatalogPlan(Catalog catalog, ParsedQuery query, LogicalPlan plan, Set<TableName> names) {}
+    private record CatalogPlan(
+            Catalog catalog, ParsedQuery query, LogicalPlan plan, Set<TableName> names, boolean readsSession) {
+        /// @param newest has the same tables and views for this query
+        ResolvedQuery resolve(Catalog newest, long snapshotIndex, Map<String, TableSnapshot> tables) {
+            return new ResolvedQuery(query, plan, newest, snapshotIndex, tables, readsSession);
+        }
+    }
+
+    /// Records whether the parser has read a value of the session.
+    private static final class TrackedValues implements SessionValues {
+        private final SessionValues values;
+        private boolean wasRead;
+
+        TrackedValues(SessionValues values) {
+            this.values = values;
+        }
+
+        @Override
+        public Constant getVariable(String name) {
+            wasRead = true;
+            return values.getVariable(name);
+        }
+
+        @Override
+        public Optional<Constant> findFunctionResult(String name) {
+            Optional<Constant> result = values.findFunctionResult(name);
+            wasRead |= result.isPresent();
+            return result;
+        }
+    }
 
     private record TableName(String databaseName, String name) {}
 
@@ -57,7 +95,7 @@ record QueryResolver(
         while (true) {
             CatalogPlan planned = planWithNewestCatalog(tokens, parameters, memory);
             if (planned.names().isEmpty()) {
-                return new ResolvedQuery(planned.query(), planned.plan(), 0, Map.of());
+                return planned.resolve(planned.catalog(), 0, Map.of());
             }
             List<SourceTable> tables = planned.plan().tables().stream()
                     .filter(table -> !systemTables.containsTable(table))
@@ -85,7 +123,7 @@ record QueryResolver(
                                 requireNonNull(snapshot.tables().get(view.id())));
                     }
                 }
-                return new ResolvedQuery(planned.query(), planned.plan(), snapshot.logIndex(), snapshots);
+                return planned.resolve(snapshot.catalog(), snapshot.logIndex(), snapshots);
             }
             shared.discardSnapshot();
         }
@@ -139,8 +177,9 @@ record QueryResolver(
         // This releases the reservation of an earlier attempt.
         memory.setSizeBytes(0);
         var budget = new PlanningBudget(tokens, deadline::checkActive, memory::addBytes);
+        var values = new TrackedValues(session.values());
         ParsedQuery query = QueryParser.parseStatement(
-                tokens, new QueryEnvironment(session.database(), resolveTable, session.values(), parameters), budget);
+                tokens, new QueryEnvironment(session.database(), resolveTable, values, parameters), budget);
         // The counts of tablets and rows include those that a view excludes.
         if (query.mode() != ParsedQuery.Mode.EXECUTE && query.views().stream().anyMatch(ExpandedView::isRestricted)) {
             throw new CinderException(
@@ -149,7 +188,7 @@ record QueryResolver(
         }
         LogicalPlan plan = plans.getPlan(query, session.database(), catalog, budget);
         authorizeOtherTables(plan, names);
-        return new CatalogPlan(catalog, query, plan, names);
+        return new CatalogPlan(catalog, query, plan, names, values.wasRead);
     }
 
     /// The planner resolves the names again. Access must not depend on that.

@@ -1,9 +1,11 @@
 package io.cinder.query.engine;
 
 import io.cinder.query.memory.MemoryAccount;
+import io.cinder.sql.planner.PlanningBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// What one admitted query holds on the node that received it. One thread at a time, but any thread may read its state.
@@ -44,6 +46,19 @@ final class QueryResources implements AutoCloseable {
 
     void addCleanupAction(Runnable action) {
         cleanupActions.add(action);
+    }
+
+    /// Returns the result of `step`, or closes these resources and throws its failure.
+    <T> T closeOnFailure(Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (StackOverflowError overflow) {
+            close();
+            throw PlanningBudget.createNestingError(overflow);
+        } catch (RuntimeException | Error failure) {
+            close();
+            throw failure;
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.cinder.query.engine;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import io.cinder.core.batch.ColumnBatch;
@@ -14,9 +15,12 @@ import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
 import io.cinder.query.routing.InterruptedResultException;
 import io.cinder.query.view.ViewRewriter;
+import io.cinder.sql.expression.Vectors;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// The result of a query, whose operators start at the first read. Until it has returned a row, it can start them
@@ -27,6 +31,15 @@ final class RunningQuery implements QueryResult {
 
     /// A restarted query has priority only over the queries of its node, not over scans or loads.
     private static final int MAX_RESTART_COUNT = 3;
+
+    /// The text of such rows fits one write of a response, even if each character needs an escape.
+    private static final long MAX_BUFFERED_BYTES = 32 << 10;
+
+    /// Exceeds the text of a value other than a string.
+    private static final int MAX_VALUE_TEXT_BYTES = 48;
+
+    /// The longest form of a byte of a string, in JSON.
+    private static final int ESCAPE_LENGTH = 6;
 
     interface Plan {
         Operator createRoot(QueryResources execution, ExecutionContext context);
@@ -42,6 +55,9 @@ final class RunningQuery implements QueryResult {
     private final MemoryArbiter arbiter;
     private QueryResources execution;
     private @Nullable Operator root;
+    /// The operators of the first plan, if they were started before the first read.
+    private @Nullable Operator startedRoot;
+
     private boolean isClosed;
 
     /// @param plans each runs if the one before it lacks memory
@@ -93,6 +109,57 @@ final class RunningQuery implements QueryResult {
         } finally {
             resources.setIdle(true);
         }
+    }
+
+    /// Starts the operators, whose creation must not block. After a failure, the first read handles that.
+    boolean tryStartOperators() {
+        resources.setIdle(false);
+        ticket.setActive(true);
+        return tryStep(() -> {
+            startedRoot = createRoot();
+            return true;
+        });
+    }
+
+    /// Runs the started operators, whose input must have arrived. Returns whether all rows are then in memory.
+    boolean tryBufferRows() {
+        Operator operator = requireNonNull(startedRoot);
+        return tryStep(() -> {
+            List<Operator> parts = new ArrayList<>();
+            long sizeBytes = 0;
+            ColumnBatch batch = readRows(operator);
+            while (batch != null) {
+                // The names of the columns count as a few rows.
+                sizeBytes += (batch.getRowCount() + 4L) * columns.size() * MAX_VALUE_TEXT_BYTES / ESCAPE_LENGTH;
+                for (long rowBytes : batch.sumStringLengthsByRow()) {
+                    sizeBytes += rowBytes;
+                }
+                if (sizeBytes > MAX_BUFFERED_BYTES) {
+                    parts.addAll(List.of(Operator.ofBatch(batch), operator));
+                    break;
+                }
+                parts.add(Operator.ofBatch(Vectors.gatherRows(batch, Vectors.createRange(0, batch.getRowCount()))));
+                batch = readRows(operator);
+            }
+            root = Operator.concatenateOperators(parts);
+            ticket.recordFirstRows();
+            return batch == null;
+        });
+    }
+
+    private boolean tryStep(BooleanSupplier step) {
+        try {
+            return step.getAsBoolean();
+        } catch (CinderException failure) {
+            startedRoot = () -> {
+                throw failure;
+            };
+            return false;
+        }
+    }
+
+    private Operator createRoot() {
+        return plans.element().createRoot(execution, new ExecutionContext(execution.getMemory(), this::checkActive));
     }
 
     private @Nullable ColumnBatch computeBatch() {
@@ -167,8 +234,8 @@ final class RunningQuery implements QueryResult {
 
     private @Nullable ColumnBatch startExecution(boolean isRestart) {
         execution.getMemory().addBytes(isRestart ? QueryAdmission.BASE_QUERY_BYTES : 0);
-        Operator operator =
-                plans.element().createRoot(execution, new ExecutionContext(execution.getMemory(), this::checkActive));
+        Operator operator = startedRoot == null ? createRoot() : startedRoot;
+        startedRoot = null;
         ColumnBatch batch = readRows(operator);
         root = operator;
         return batch;

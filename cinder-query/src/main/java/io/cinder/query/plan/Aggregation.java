@@ -90,7 +90,7 @@ public record Aggregation(
         };
     }
 
-    boolean hasSketch() {
+    public boolean hasSketch() {
         return kind == Kind.APPROXIMATE_COUNT_DISTINCT || kind == Kind.PERCENTILE;
     }
 

@@ -62,7 +62,10 @@ public record ColumnRange(
                     ? Optional.of(uniteRanges(ranges))
                     : Optional.empty();
         }
-        Object value = arguments.getLast() instanceof Expression.Constant constant ? constant.getValue() : null;
+        Object value = arguments.getLast() instanceof Expression.Constant constant
+                        && mayReadColumn(arguments.getFirst(), columnIndex)
+                ? constant.getValue()
+                : null;
         return value == null
                 ? Optional.empty()
                 : Comparison.findComparison(function)
@@ -77,6 +80,10 @@ public record ColumnRange(
                 call.function().equals("=") && call.arguments().stream().anyMatch(ColumnRange::isAlwaysNull);
             case Expression.Reference _ -> false;
         };
+    }
+
+    private static boolean mayReadColumn(Expression operand, int columnIndex) {
+        return !(operand instanceof Expression.Reference column) || column.columnIndex() == columnIndex;
     }
 
     private static @Nullable ColumnRange deriveFromComparison(

@@ -38,8 +38,12 @@ public final class Pushdown {
 
     private Pushdown() {}
 
+    public static TabletScan createScan(List<Column> columns, List<Expression> conditions, TableSnapshot snapshot) {
+        return new TabletScan(columns, conditions, snapshot.removals(), snapshot.logIndex());
+    }
+
     public static PlanNode scanTable(String tableName, List<Column> columns, TableSnapshot snapshot, int featureLevel) {
-        var scan = new TabletScan(columns, List.of(), snapshot.removals(), snapshot.logIndex());
+        TabletScan scan = createScan(columns, List.of(), snapshot);
         return new Gather(tableName, new Project(scan, scan.createReferences()), featureLevel);
     }
 

@@ -47,7 +47,17 @@ public final class DistributedScan {
     public record Part(@Nullable TabletId repeatableTabletId, long scanId, List<ByteBuffer> encoded, boolean isLast) {}
 
     /// @param statistics those of the scans that end with these batches
-    public record Batches(List<Part> parts, List<StepStatistics> statistics, boolean isLast) {}
+    public record Batches(List<Part> parts, List<StepStatistics> statistics, boolean isLast) {
+        public long getSizeBytes() {
+            long sizeBytes = 0;
+            for (Part part : parts) {
+                for (ByteBuffer batch : part.encoded()) {
+                    sizeBytes += batch.remaining();
+                }
+            }
+            return sizeBytes;
+        }
+    }
 
     private final ScanRouter router;
     private final Environment environment;
@@ -117,12 +127,16 @@ public final class DistributedScan {
     }
 
     public void close() {
-        router.removeScan(this);
-        deadlineTimer.cancel();
+        unregisterScan();
         if (selector.hasUnreadTablets()) {
             failScan(new CinderException(ErrorCode.QUERY_CANCELLED, "The scan is closed"));
         }
         memory.close();
+    }
+
+    private void unregisterScan() {
+        router.removeScan(this);
+        deadlineTimer.cancel();
     }
 
     /// Returns whether rows that were already requested are in a [ResultSpool], or can still go to one.
@@ -233,7 +247,11 @@ public final class DistributedScan {
         if (failure != null) {
             result.completeExceptionally(failure);
         } else {
-            result.complete(new Batches(parts, statistics, !selector.hasUnreadTablets()));
+            boolean isLast = !selector.hasUnreadTablets();
+            if (isLast) {
+                unregisterScan();
+            }
+            result.complete(new Batches(parts, statistics, isLast));
         }
     }
 

@@ -30,4 +30,13 @@ public record ScanTarget(
         long[] bounds = versions.bounds();
         return new ScanTarget(tableId, tabletId, bounds[bounds.length - 1] - 1, nodeIds, excludesOwnBucket, bounds);
     }
+
+    /// Returns how many nodes can run a scan of `targets` at once.
+    public static int countNodes(List<ScanTarget> targets) {
+        return (int) targets.stream()
+                .flatMap(target -> target.nodeIds().stream())
+                .distinct()
+                .limit(targets.size())
+                .count();
+    }
 }

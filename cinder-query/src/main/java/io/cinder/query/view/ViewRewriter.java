@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -56,7 +57,7 @@ public final class ViewRewriter {
     private final Set<Expression> zeroTests = Sets.newIdentityHashSet();
     private final Set<String> notes = new LinkedHashSet<>();
     private boolean isEnabled;
-    private boolean hasUsedView;
+    private final List<Candidate> usedCandidates = new ArrayList<>();
 
     /// @param tables by qualified name, and those of views by [#getSnapshotName]; it must be mutable
     public ViewRewriter(Map<String, TableSnapshot> tables, boolean isEnabled) {
@@ -79,7 +80,23 @@ public final class ViewRewriter {
     }
 
     public boolean hasUsedView() {
-        return hasUsedView;
+        return !usedCandidates.isEmpty();
+    }
+
+    public List<MaterializedView> listUsedViews() {
+        return usedCandidates.stream().map(candidate -> candidate.view().view()).toList();
+    }
+
+    /// Returns nothing unless the plans have read one view once, and no base rows beside it.
+    public Optional<ViewScanTemplate> findScanTemplate() {
+        if (usedCandidates.size() != 1 || usedCandidates.getFirst().rows().hasRemainder()) {
+            return Optional.empty();
+        }
+        Candidate used = usedCandidates.getFirst();
+        return Optional.of(new ViewScanTemplate(
+                used.view(),
+                getBaseTable(used.path()).descriptor().getSchema().columns(),
+                used.rows().hasNegativeRows()));
     }
 
     public boolean readsView(PlanNode.Gather gather) {
@@ -127,7 +144,7 @@ public final class ViewRewriter {
         for (Candidate candidate : candidates) {
             try {
                 PlanNode plan = rewriteAggregate(candidate, keys, calls, binder);
-                hasUsedView = true;
+                usedCandidates.add(candidate);
                 notes.add("Materialized view '%s' is used%s"
                         .formatted(
                                 candidate.view().view().name(),

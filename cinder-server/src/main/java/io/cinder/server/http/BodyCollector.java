@@ -6,17 +6,22 @@ import io.cinder.server.memory.StatementBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
+import java.util.function.Consumer;
 
 /// Collects a request body in memory, up to a limit and within the budget of the process.
 final class BodyCollector implements BodyListener {
     private final HttpExchange exchange;
     private final int maxBodyBytes;
     private final StatementBudget.Reservation reservation;
-    private final Runnable handler;
+    private final Consumer<StatementBudget.Reservation> handler;
     private ByteArrayOutputStream body = new ByteArrayOutputStream();
 
-    /// `handler` runs on a virtual thread once the body is complete.
-    BodyCollector(HttpExchange exchange, int maxBodyBytes, StatementBudget budget, Runnable handler) {
+    /// `handler` runs once the body is complete, and closes the reservation of that body.
+    BodyCollector(
+            HttpExchange exchange,
+            int maxBodyBytes,
+            StatementBudget budget,
+            Consumer<StatementBudget.Reservation> handler) {
         this.exchange = exchange;
         this.maxBodyBytes = maxBodyBytes;
         this.reservation = budget.openReservation();
@@ -44,11 +49,7 @@ final class BodyCollector implements BodyListener {
     public void onEnd() {
         exchange.setBody(body.toByteArray());
         body = new ByteArrayOutputStream(0);
-        Thread.startVirtualThread(() -> {
-            try (reservation) {
-                handler.run();
-            }
-        });
+        handler.accept(reservation);
     }
 
     @Override

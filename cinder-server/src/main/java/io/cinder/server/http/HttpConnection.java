@@ -52,8 +52,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /// Volatile for [#isIdle].
     private volatile @Nullable HttpExchange current;
 
-    /// The `user:password` of the last request, if it was accepted. Any thread may use this.
-    volatile @Nullable String acceptedCredentials;
+    /// That of the last request, if it was accepted. Any thread may use this.
+    volatile RequestDispatcher.@Nullable Login acceptedLogin;
 
     private @Nullable BodyListener bodyListener;
     /// The last write of the current response; null until the response is complete.

@@ -1,6 +1,7 @@
 package io.cinder.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class RequestDispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
     private static final String BASIC_PREFIX = "Basic ";
+
+    /// @param header the value of `Authorization`
+    record Login(String header, UserAccount account) {}
 
     private final Router router;
     private final Authenticator authenticator;
@@ -60,7 +64,7 @@ final class RequestDispatcher {
                     }
                     exchange.setAccount(account);
                     if (route.kind == Route.Kind.STREAMING) {
-                        runHandler(route, exchange);
+                        runHandler(route, route.handler, exchange);
                     } else {
                         collectBody(route, exchange, HttpLimits.MAX_BUFFERED_BODY_BYTES);
                     }
@@ -112,9 +116,16 @@ final class RequestDispatcher {
             return CompletableFuture.failedFuture(new CinderException(
                     ErrorCode.ACCESS_DENIED, "Access denied: the Origin header does not match the Host header"));
         }
-        String credentials = exchange.findHeader("authorization")
-                .map(RequestDispatcher::decodeCredentials)
-                .orElse("");
+        String header = exchange.request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        Login earlier = connection.acceptedLogin;
+        boolean isRepeated = earlier != null && earlier.header().equals(header);
+        UserAccount unchanged = isRepeated
+                ? authenticator.findUnchangedAccount(requireNonNull(earlier).account())
+                : null;
+        if (unchanged != null) {
+            return CompletableFuture.completedFuture(unchanged);
+        }
+        String credentials = decodeCredentials(header);
         int separatorIndex = credentials.indexOf(':');
         if (separatorIndex < 0) {
             return CompletableFuture.failedFuture(new CinderException(
@@ -123,11 +134,11 @@ final class RequestDispatcher {
         }
         String userName = credentials.substring(0, separatorIndex);
         String password = credentials.substring(separatorIndex + 1);
-        CompletableFuture<UserAccount> account = credentials.equals(connection.acceptedCredentials)
+        CompletableFuture<UserAccount> account = isRepeated
                 ? authenticator.reauthenticatePassword(userName, password)
                 : authenticator.authenticatePassword(userName, password, connection.getClientAddress());
         return account.whenComplete(
-                (_, failure) -> connection.acceptedCredentials = failure == null ? credentials : null);
+                (accepted, failure) -> connection.acceptedLogin = failure == null ? new Login(header, accepted) : null);
     }
 
     /// A browser attaches remembered Basic credentials to requests that another site's page makes.
@@ -154,12 +165,28 @@ final class RequestDispatcher {
     }
 
     private void collectBody(Route route, HttpExchange exchange, int maxBodyBytes) {
-        exchange.readBody(new BodyCollector(exchange, maxBodyBytes, budget, () -> runHandler(route, exchange)));
+        exchange.readBody(new BodyCollector(
+                exchange, maxBodyBytes, budget, reservation -> startHandler(route, exchange, reservation)));
     }
 
-    private static void runHandler(Route route, HttpExchange exchange) {
+    private static void startHandler(Route route, HttpExchange exchange, StatementBudget.Reservation reservation) {
+        var _ = route.startRequest(exchange).thenAccept(rest -> {
+            Runnable task = () -> {
+                try (reservation) {
+                    runHandler(route, rest.handler(), exchange);
+                }
+            };
+            if (rest.mayBlock()) {
+                Thread.startVirtualThread(task);
+            } else {
+                task.run();
+            }
+        });
+    }
+
+    private static void runHandler(Route route, RequestHandler handler, HttpExchange exchange) {
         try {
-            route.handler.handle(exchange);
+            handler.handle(exchange);
         } catch (IOException | RuntimeException | StackOverflowError | AssertionError | LinkageError failure) {
             CinderException error = CinderException.from(failure);
             String path = exchange.target.rawPath();

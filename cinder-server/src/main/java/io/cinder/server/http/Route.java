@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /// A method and a path pattern, with their handler. A pattern segment `{name}` matches any one non-empty segment.
 public final class Route {
@@ -20,11 +22,26 @@ public final class Route {
         STREAMING
     }
 
+    /// What remains of a request whose body has arrived.
+    ///
+    /// @param mayBlock whether `handler` needs a virtual thread
+    public record Continuation(RequestHandler handler, boolean mayBlock) {}
+
+    /// Starts a request on the I/O thread, so that a quick one needs no thread of its own.
+    @FunctionalInterface
+    public interface RequestStarter {
+        /// Returns null to leave the request to the route's handler. It never blocks or fails.
+        @Nullable
+        CompletableFuture<Continuation> tryStartRequest(HttpExchange exchange);
+    }
+
     final HttpMethod method;
     final Kind kind;
     final RequestHandler handler;
     private final List<String> patternSegments;
     private volatile BiConsumer<HttpExchange, CinderException> errorHandler = HttpExchange::sendError;
+
+    private volatile RequestStarter starter = _ -> null;
 
     Route(HttpMethod method, String pattern, Kind kind, RequestHandler handler) {
         this.method = method;
@@ -36,6 +53,17 @@ public final class Route {
     /// Replaces the standard JSON error for failed authentication and for exceptions from the handler.
     public void setErrorHandler(BiConsumer<HttpExchange, CinderException> errorHandler) {
         this.errorHandler = errorHandler;
+    }
+
+    public void setStarter(RequestStarter starter) {
+        this.starter = starter;
+    }
+
+    CompletableFuture<Continuation> startRequest(HttpExchange exchange) {
+        CompletableFuture<Continuation> started = starter.tryStartRequest(exchange);
+        return started == null
+                ? CompletableFuture.completedFuture(new Continuation(handler, /* mayBlock= */ true))
+                : started;
     }
 
     void reportError(HttpExchange exchange, CinderException error) {

@@ -21,11 +21,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /// Checks credentials without blocking the caller. Thread-safe.
 ///
@@ -112,6 +114,15 @@ public final class Authenticator implements AutoCloseable {
     /// Returns the current state of an account, or fails with `AUTHENTICATION_FAILED` if there is none.
     public CompletableFuture<UserAccount> getAccount(String userName) {
         return findAccount(userName).thenApply(account -> account.orElseThrow(() -> createFailure(userName)));
+    }
+
+    /// Returns the current state of an account that has logged in. Returns null if that needs a wait, or if the account
+    /// has been dropped or has another password.
+    public @Nullable UserAccount findUnchangedAccount(UserAccount login) {
+        CompletableFuture<Optional<UserAccount>> lookup = findAccount(login.name());
+        UserAccount current =
+                lookup.state() == Future.State.SUCCESS ? lookup.resultNow().orElse(null) : null;
+        return current != null && current.passwordHash().equals(login.passwordHash()) ? current : null;
     }
 
     public CompletableFuture<Optional<UserAccount>> findAccount(String userName) {

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.StreamWriteFeature;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
 
 /// Writes the rows of a query as JSON arrays that commas separate. Only strings that need escaping pass through
 /// Jackson, whose checks per value cost more than the copy. Not thread-safe.
@@ -21,13 +22,13 @@ final class JsonRowWriter implements QueryRows.RowWriter, Closeable {
     private static final byte[] NULL_TEXT = "null".getBytes(UTF_8);
 
     private final OutputStream output;
-    private final JsonGenerator escaper;
+
     private final TextBuffer buffer = new TextBuffer();
+    private @Nullable JsonGenerator escaper;
     private boolean hasRows;
 
-    JsonRowWriter(OutputStream output) throws IOException {
+    JsonRowWriter(OutputStream output) {
         this.output = output;
-        escaper = JSON.createGenerator(output);
     }
 
     @Override
@@ -49,7 +50,9 @@ final class JsonRowWriter implements QueryRows.RowWriter, Closeable {
     @Override
     public void close() throws IOException {
         flushBuffer();
-        escaper.close();
+        if (escaper != null) {
+            escaper.close();
+        }
     }
 
     private void writeValue(ColumnText column, int index) throws IOException {
@@ -77,6 +80,7 @@ final class JsonRowWriter implements QueryRows.RowWriter, Closeable {
     private void writeString(ColumnText column, int index) throws IOException {
         if (needsEscaping(column.getBytes(), column.getOffset(index), column.getLength(index))) {
             flushBuffer();
+            escaper = escaper == null ? JSON.createGenerator(output) : escaper;
             escaper.writeUTF8String(column.getBytes(), column.getOffset(index), column.getLength(index));
             escaper.flush();
         } else {

@@ -7,6 +7,7 @@ import io.cinder.query.QueryEngine;
 import io.cinder.query.QueryResult;
 import io.cinder.query.QuerySession;
 import io.cinder.query.ResultColumn;
+import io.cinder.query.StartedQuery;
 import io.cinder.query.StatementSnapshot;
 import io.cinder.server.security.Authenticator;
 import io.cinder.sql.expression.Expression.Constant;
@@ -32,7 +33,22 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
 
     @Override
     public StatementResult executeStatement(QueryStatement statement, StatementContext context) {
-        QueryResult result = openResult(statement, context, false, Set.of());
+        return createRows(openResult(statement, context, false, Set.of()), context);
+    }
+
+    /// Starts the statement of `context` as [QueryEngine#tryStartQuery] does.
+    Optional<StartedQuery> tryStartQuery(StatementContext context) {
+        var accessCheck = new QueryAccessCheck(context, authenticator, /* readsRows= */ true);
+        return engine.tryStartQuery(
+                context.getSql(),
+                createQuerySession(context, context.findDatabaseName(), false, Set.of(), null, accessCheck));
+    }
+
+    static StatementResult finishQuery(StartedQuery query, StatementContext context) {
+        return createRows(attachResult(query.takeResult(), context), context);
+    }
+
+    private static StatementResult createRows(QueryResult result, StatementContext context) {
         context.allowEviction();
 
         return new StatementResult.Rows(
@@ -57,7 +73,10 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
             boolean storesResult,
             Set<Integer> exactColumnIndexes,
             @Nullable StatementSnapshot snapshot) {
-        QueryResult result = startQuery(statement.sql(), context, storesResult, exactColumnIndexes, snapshot);
+        return attachResult(startQuery(statement.sql(), context, storesResult, exactColumnIndexes, snapshot), context);
+    }
+
+    private static QueryResult attachResult(QueryResult result, StatementContext context) {
         context.addCleanupAction(result::close);
         context.setLastQuery(result);
         return result;

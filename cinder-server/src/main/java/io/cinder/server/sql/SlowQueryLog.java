@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,11 +24,11 @@ public final class SlowQueryLog {
     }
 
     /// Call this while the statement of `tokens` is still the running one of `session`.
-    void recordStatement(Session session, TokenCursor tokens, String outcome) {
+    void recordStatement(Session session, Supplier<TokenCursor> tokens, String outcome) {
         if (session.getStateDuration().compareTo(threshold) < 0) {
             return;
         }
-        SessionStatus entry = SessionStatus.of(session, StatementExcerpts.formatEndedStatement(tokens));
+        SessionStatus entry = SessionStatus.of(session, StatementExcerpts.formatEndedStatement(tokens.get()));
         LOG.info(
                 "Slow query: durationMillis={} cpuMillis={} outcome={} sessionId={} user={} client={} sql={}",
                 entry.duration().toMillis(),

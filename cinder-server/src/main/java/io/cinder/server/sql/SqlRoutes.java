@@ -10,7 +10,9 @@ import io.cinder.query.ResultColumn;
 import io.cinder.server.http.HttpErrors;
 import io.cinder.server.http.HttpExchange;
 import io.cinder.server.http.ResponseStream;
+import io.cinder.server.http.Route;
 import io.cinder.server.http.Router;
+import io.cinder.server.memory.StatementBudget;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /// `POST /api/sql`: runs the body as one statement in a session of its own, and streams the result as JSON.
@@ -29,6 +32,13 @@ public final class SqlRoutes {
     /// A browser does not give a page the body of an aborted response.
     private static final String ERROR_LINE_PARAMETER = "error_line";
 
+    private static final String TOKEN_PARAMETER = "request_token";
+
+    @FunctionalInterface
+    private interface Execution {
+        void executeStatement(StatementService.ResultWriter writer) throws IOException;
+    }
+
     private final StatementService statements;
     private final RequestTokens tokens;
 
@@ -38,22 +48,54 @@ public final class SqlRoutes {
     }
 
     public void registerRoutes(Router router) {
-        router.addRoute(HttpMethod.POST, "/api/sql", this::executeRequest);
+        router.addRoute(HttpMethod.POST, "/api/sql", this::executeRequest).setStarter(this::tryStartRequest);
         tokens.registerRoutes(router);
         new DorisSqlRoutes(statements).registerRoutes(router);
     }
 
     private void executeRequest(HttpExchange exchange) throws IOException {
-        SessionRegistry sessions = statements.getSessions();
-        Session session = openSession(sessions, exchange);
+        Session session = openSession(statements.getSessions(), exchange);
+        answerRequest(exchange, session, writer -> {
+            applyParameters(exchange, session);
+            statements.executeStatement(session, StatementService.decodeText(exchange.getBody()), writer);
+        });
+    }
+
+    private @Nullable CompletableFuture<Route.Continuation> tryStartRequest(HttpExchange exchange) {
+        // A token can be consumed only once.
+        if (exchange.getBody().length > StatementBudget.UNCOUNTED_BYTES
+                || exchange.findQueryParameter(TOKEN_PARAMETER).isPresent()) {
+            return null;
+        }
+        Session session = openSession(statements.getSessions(), exchange);
+        StatementService.StartedStatement started = tryStartStatement(exchange, session);
+        if (started == null) {
+            statements.getSessions().closeSession(session);
+            return null;
+        }
+        return started.getCompletion()
+                .thenApply(isBuffered -> new Route.Continuation(
+                        _ -> answerRequest(exchange, session, started::finishStatement), !isBuffered));
+    }
+
+    private StatementService.@Nullable StartedStatement tryStartStatement(HttpExchange exchange, Session session) {
+        String sql;
         try {
             applyParameters(exchange, session);
+            sql = StatementService.decodeText(exchange.getBody());
+        } catch (CinderException _) {
+            // The handler reports it.
+            return null;
+        }
+        return statements.tryStartStatement(session, session.getDatabaseName(), sql);
+    }
+
+    /// Closes `session`.
+    private void answerRequest(HttpExchange exchange, Session session, Execution execution) throws IOException {
+        try {
             ResponseStream response = exchange.openResponseStream(HttpExchange.JSON_CONTENT_TYPE);
             try {
-                statements.executeStatement(
-                        session,
-                        StatementService.decodeText(exchange.getBody()),
-                        result -> writeResult(result, session.getWarnings(), response));
+                execution.executeStatement(result -> writeResult(result, session.getWarnings(), response));
             } catch (CinderException error) {
                 if (!exchange.hasResponseStarted()
                         || !exchange.findQueryParameter(ERROR_LINE_PARAMETER).equals(Optional.of("true"))) {
@@ -63,7 +105,7 @@ public final class SqlRoutes {
             }
             response.finish();
         } finally {
-            sessions.closeSession(session);
+            statements.getSessions().closeSession(session);
         }
     }
 
@@ -85,7 +127,7 @@ public final class SqlRoutes {
             String value = exchange.findQueryParameter(name).orElseThrow();
             switch (name) {
                 case "database" -> session.setDatabaseName(value);
-                case "request_token" -> tokens.consumeToken(value);
+                case TOKEN_PARAMETER -> tokens.consumeToken(value);
                 case ERROR_LINE_PARAMETER -> {}
                 case "replica" -> session.getVariables().setValue("use_fix_replica", value);
                 case "timeout" -> session.getVariables().setValue("query_timeout", value);

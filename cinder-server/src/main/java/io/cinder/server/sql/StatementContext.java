@@ -23,6 +23,7 @@ import io.cinder.server.memory.ListingMemory;
 import io.cinder.server.security.Authenticator;
 import io.cinder.sql.statement.QualifiedName;
 import io.cinder.sql.statement.SqlHints;
+import io.cinder.sql.statement.TokenCursor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -64,6 +65,8 @@ public final class StatementContext {
     private final ListingMemory listingMemory;
     private UserAccount account;
     private SqlHints hints = SqlHints.NONE;
+    private @Nullable TokenCursor tokens;
+    private boolean isWellFormed;
     private boolean columnsOnly;
     private @Nullable Instant fixedTime;
     private boolean changeRequested;
@@ -131,6 +134,31 @@ public final class StatementContext {
                     ErrorCode.AUTHENTICATION_FAILED,
                     "Access denied for user '%s': the password has changed since login".formatted(account.name()));
         }
+    }
+
+    /// Like [#refreshAccount], but returns false instead of waiting or failing.
+    boolean tryRefreshAccount(Authenticator authenticator) {
+        UserAccount current = authenticator.findUnchangedAccount(session.getLoginAccount());
+        account = current == null ? account : current;
+        return current != null;
+    }
+
+    /// The caller has reserved their memory, unless the text is short.
+    TokenCursor getTokens() {
+        if (tokens == null) {
+            tokens = new TokenCursor(sql);
+            isWellFormed = true;
+        }
+        return tokens;
+    }
+
+    /// Returns whether [#getTokens] is known to succeed.
+    boolean isWellFormed() {
+        return isWellFormed;
+    }
+
+    void markWellFormed() {
+        isWellFormed = true;
     }
 
     /// Records the affected rows of a statement whose result is a listing.

@@ -8,6 +8,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.query.ResultColumn;
+import io.cinder.query.StartedQuery;
 import io.cinder.server.memory.ListingMemory;
 import io.cinder.server.memory.TokenBudget;
 import io.cinder.server.security.Authenticator;
@@ -15,13 +16,16 @@ import io.cinder.sql.statement.SqlComments;
 import io.cinder.sql.statement.StatementParser;
 import io.cinder.sql.statement.TokenCursor;
 import io.cinder.sql.statement.UnsupportedStatements;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +46,29 @@ public final class StatementService {
     private final SessionRegistry sessions = new SessionRegistry();
     private final List<Family<?>> families = new CopyOnWriteArrayList<>();
     private final Counter statementCounter;
+    private final CounterDataPoint successCount;
+    private final QueryExecutor queries;
+
+    /// A query that runs without a thread until its completion.
+    public final class StartedStatement {
+        private final StatementContext context;
+        private final StartedQuery query;
+
+        private StartedStatement(StatementContext context, StartedQuery query) {
+            this.context = context;
+            this.query = query;
+        }
+
+        /// See [StartedQuery#getCompletion].
+        public CompletableFuture<Boolean> getCompletion() {
+            return query.getCompletion();
+        }
+
+        /// Ends the statement as [#executeStatement] does. The caller must call this once, after the completion.
+        public void finishStatement(ResultWriter writer) throws IOException {
+            runStatement(context, () -> QueryExecutor.finishQuery(query, context), writer);
+        }
+    }
 
     /// Sends a result to the client. The rows are valid only during the call, unless a [ResultCursor] takes them.
     @FunctionalInterface
@@ -65,7 +92,9 @@ public final class StatementService {
             Authenticator authenticator,
             TokenBudget tokenBudget,
             SlowQueryLog slowQueries,
+            QueryExecutor queries,
             PrometheusRegistry registry) {
+        this.queries = queries;
         this.slowQueries = slowQueries;
         this.tokenBudget = tokenBudget;
         this.node = node;
@@ -76,6 +105,7 @@ public final class StatementService {
                 .labelNames("outcome")
                 .withoutExemplars()
                 .register(registry);
+        successCount = statementCounter.labelValues("OK");
     }
 
     /// Adds a family of statements. The first family whose parser accepts a statement runs it.
@@ -97,13 +127,39 @@ public final class StatementService {
     /// Runs `sql` with `databaseName` in place of the session's current database.
     public void executeStatement(Session session, @Nullable String databaseName, String sql, ResultWriter writer)
             throws IOException {
-        runStatement(new StatementContext(node, session, databaseName, sql, tokenBudget.openListingMemory()), writer);
+        StartedStatement started = tryStartStatement(session, databaseName, sql);
+        if (started == null) {
+            runStatement(createContext(session, databaseName, sql), writer);
+        } else {
+            started.getCompletion().join();
+            started.finishStatement(writer);
+        }
+    }
+
+    /// Starts `sql` if it is a query that needs no parser and no planner, and otherwise returns null. It never blocks.
+    public @Nullable StartedStatement tryStartStatement(Session session, @Nullable String databaseName, String sql) {
+        StatementContext context = createContext(session, databaseName, sql);
+        // A cancellation must find the statement from its start.
+        session.setRunningStatement(context);
+        StartedQuery query = context.tryRefreshAccount(authenticator)
+                ? queries.tryStartQuery(context).orElse(null)
+                : null;
+        if (query == null) {
+            session.setRunningStatement(null);
+            context.runCleanupActions();
+            return null;
+        }
+        context.markWellFormed();
+        return new StartedStatement(context, query);
+    }
+
+    private StatementContext createContext(Session session, @Nullable String databaseName, String sql) {
+        return new StatementContext(node, session, databaseName, sql, tokenBudget.openListingMemory());
     }
 
     /// Returns the result columns of `sql`, which must be a query or a listing. A query is only planned.
     public List<ResultColumn> describeColumns(Session session, String sql) throws IOException {
-        var context =
-                new StatementContext(node, session, session.getDatabaseName(), sql, tokenBudget.openListingMemory());
+        StatementContext context = createContext(session, session.getDatabaseName(), sql);
         context.requestColumnsOnly();
         List<ResultColumn> columns = new ArrayList<>();
         runStatement(context, result -> columns.addAll(((StatementResult.Rows) result).columns()));
@@ -131,17 +187,25 @@ public final class StatementService {
     }
 
     private void runStatement(StatementContext context, ResultWriter writer) throws IOException {
+        context.getSession().setRunningStatement(context);
+        runStatement(
+                context,
+                () -> {
+                    context.addCleanupAction(
+                            tokenBudget.reserveTokens(context.getSql(), context::checkNotCancelled)::close);
+                    context.refreshAccount(authenticator);
+                    return dispatchStatement(context.getTokens(), context);
+                },
+                writer);
+    }
+
+    private void runStatement(StatementContext context, Supplier<StatementResult> execute, ResultWriter writer)
+            throws IOException {
         Session session = context.getSession();
-        String sql = context.getSql();
-        session.setRunningStatement(context);
-        TokenCursor tokens = null;
         // Remains if the result cannot be sent.
         String outcome = "DISCONNECTED";
         try {
-            context.addCleanupAction(tokenBudget.reserveTokens(sql, context::checkNotCancelled)::close);
-            context.refreshAccount(authenticator);
-            tokens = new TokenCursor(sql);
-            StatementResult result = dispatchStatement(tokens, context);
+            StatementResult result = execute.get();
             session.setWarnings(context.getWarnings());
             long affectedRowCount = context.getAudit().getAffectedRowCount(result);
             context.getAudit().recordOutcome("OK", affectedRowCount);
@@ -152,7 +216,7 @@ public final class StatementService {
             writer.writeResult(
                     context.hasImmediateChange() ? result : chargeListing(result, context.getListingMemory()));
             outcome = "OK";
-            statementCounter.labelValues(outcome).inc();
+            successCount.inc();
         } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError failure) {
             CinderException error = context.explainAmbiguousDatabase(CinderException.from(failure));
             context.getAudit().recordOutcome(error.getCode().name(), 0);
@@ -167,8 +231,8 @@ public final class StatementService {
             }
             throw error;
         } finally {
-            if (tokens != null) {
-                slowQueries.recordStatement(session, tokens, outcome);
+            if (context.isWellFormed()) {
+                slowQueries.recordStatement(session, context::getTokens, outcome);
             }
             session.setRunningStatement(null);
             context.runCleanupActions();

@@ -133,6 +133,15 @@ public record ExpressionBinder(ZoneId timeZone, Instant currentTime, Mode mode) 
         return bindFunction(function, corrected);
     }
 
+    /// Returns whether [#bindCall] uses the current time for such a call.
+    public static boolean readsCurrentTime(String function, int argumentCount) {
+        return switch (function) {
+            case "now", "current_timestamp", "localtimestamp", "utc_timestamp", "curdate", "current_date" -> true;
+            case "unix_timestamp" -> argumentCount == 0;
+            default -> false;
+        };
+    }
+
     private Expression bindDateForm(Invocation call) {
         List<Expression> arguments = call.arguments();
         Constant zone = Constant.of(timeZone.normalized().getId());

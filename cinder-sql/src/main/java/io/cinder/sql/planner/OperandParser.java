@@ -24,8 +24,8 @@ record OperandParser(TokenCursor tokens, ParseContext context, QueryParser queri
     SqlNode parseOperand() {
         String text = tokens.peekToken().text();
         return switch (tokens.peekToken().kind()) {
-            case STRING -> takeLiteral(Constant.of(text));
-            case NUMBER -> takeLiteral(Constant.of(Casts.parseNumber(text)));
+            case STRING -> context.addValue(tokens.takeToken(), Constant::of);
+            case NUMBER -> context.addValue(tokens.takeToken(), digits -> Constant.of(Casts.parseNumber(digits)));
             case HEXADECIMAL -> takeLiteral(new Constant(text, HexLiterals.TYPE));
             case SYSTEM_VARIABLE ->
                 takeLiteral(context.getEnvironment()
@@ -76,7 +76,7 @@ record OperandParser(TokenCursor tokens, ParseContext context, QueryParser queri
 
     private SqlNode parseTimeLiteral() {
         DataType type = tokens.takeToken().matches("DATE") ? DataType.DATE : DataType.DATETIME;
-        return takeLiteral(Constant.of(Casts.castValue(tokens.peekToken().text(), type)));
+        return context.addValue(tokens.takeToken(), text -> Constant.of(Casts.castValue(text, type)));
     }
 
     private SqlNode parseExists() {

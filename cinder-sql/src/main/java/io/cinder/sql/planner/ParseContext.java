@@ -1,5 +1,7 @@
 package io.cinder.sql.planner;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -7,12 +9,14 @@ import io.cinder.sql.expression.Expression.Constant;
 import io.cinder.sql.statement.Token;
 import io.cinder.sql.statement.TokenCursor;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -27,6 +31,8 @@ final class ParseContext {
     private final List<AsOfClause> asOfClauses = new ArrayList<>();
     private final List<ExpandedView> views = new ArrayList<>();
     private final Set<Token> literalTokens = Sets.newIdentityHashSet();
+    private final List<LiteralPattern.Literal> literals = new ArrayList<>();
+    private final BitSet sharedConstantIndexes = new BitSet();
 
     /// The numbers in the tree, which the tokens without their literals do not determine.
     private final StringBuilder treeNumbers = new StringBuilder();
@@ -53,7 +59,9 @@ final class ParseContext {
 
     /// Equal constants share an index, so that a select item can match a GROUP BY expression.
     SqlNode addConstant(Constant constant) {
-        int index = constantIndexes.computeIfAbsent(constant, _ -> constantIndexes.size());
+        int knownCount = constantIndexes.size();
+        int index = constantIndexes.computeIfAbsent(constant, _ -> knownCount);
+        sharedConstantIndexes.set(index, index < knownCount);
         treeNumbers.append('$');
         return SyntaxNodes.createCall(SyntaxNodes.CONSTANT, addNumber(index));
     }
@@ -62,6 +70,14 @@ final class ParseContext {
     SqlNode addLiteral(Token token, Constant constant) {
         literalTokens.add(token);
         return addConstant(constant);
+    }
+
+    /// Like [#addLiteral], for a string or a number whose value depends on nothing but its text.
+    SqlNode addValue(Token token, Function<String, Constant> parseValue) {
+        Constant constant = parseValue.apply(token.text());
+        SqlNode node = addLiteral(token, constant);
+        literals.add(new LiteralPattern.Literal(token, requireNonNull(constantIndexes.get(constant)), parseValue));
+        return node;
     }
 
     /// Returns an integer that is part of the plan, such as an ordinal or a limit.
@@ -137,6 +153,9 @@ final class ParseContext {
                 tree,
                 formatPlanKey(tokens),
                 List.copyOf(constantIndexes.keySet()),
+                literals.stream()
+                        .filter(literal -> !sharedConstantIndexes.get(literal.constantIndex()))
+                        .toList(),
                 asOfClauses,
                 selectItemTexts,
                 namesTransactionColumn,

@@ -14,11 +14,26 @@ public record ParsedQuery(
         SqlNode tree,
         String planKey,
         List<Constant> constants,
+        List<LiteralPattern.Literal> literals,
         List<AsOfClause> asOfClauses,
         List<String> selectItemTexts,
         boolean namesTransactionColumn,
         List<ExpandedView> views) {
     public static final String TRANSACTION_COLUMN_NAME = "_txn_id";
+
+    /// Returns this query with other values of its literals.
+    public ParsedQuery withConstants(List<Constant> newConstants) {
+        return new ParsedQuery(
+                mode,
+                tree,
+                planKey,
+                newConstants,
+                literals,
+                asOfClauses,
+                selectItemTexts,
+                namesTransactionColumn,
+                views);
+    }
 
     public enum Mode {
         EXECUTE,
