@@ -10,6 +10,7 @@ import io.cinder.coordinator.catalog.RecycleBin;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletVersions;
 import io.cinder.coordinator.correction.EarlierSnapshotReader;
+import io.cinder.coordinator.correction.KeyHistory;
 import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.correction.VersionHistory;
 import io.cinder.coordinator.ddl.AuditLog;
@@ -173,7 +174,9 @@ record ClusterState(
         backups.registerHandlers(handlers);
         new RestoreCommands(store, catalog, tablets, allocator, labels.getBackups(), routineLoads, backupJobs)
                 .registerHandlers(handlers, committer);
-        new RemovalCommands(store, catalog, labels, transactions, history, recycleBin, removals)
+        var keyHistory = new KeyHistory(store, catalog, tablets, versionHistory, removals);
+        keyHistory.registerHandlers(handlers);
+        new RemovalCommands(store, catalog, labels, transactions, history, recycleBin, removals, keyHistory)
                 .registerHandlers(handlers, committer);
         new PurgeCommands(
                         store,

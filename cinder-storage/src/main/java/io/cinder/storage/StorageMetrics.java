@@ -3,6 +3,7 @@ package io.cinder.storage;
 import com.google.common.collect.Lists;
 import io.cinder.storage.StorageStatistics.DiskStatistics;
 import io.cinder.storage.compaction.Compactor;
+import io.cinder.storage.key.KeyTablets;
 import io.cinder.storage.repair.RepairScheduler;
 import io.cinder.storage.replica.PendingStore;
 import io.cinder.storage.replica.ReplicaStore;
@@ -13,6 +14,7 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /// Collects [StorageStatistics] on the event loop, and exposes the last ones to any thread.
 final class StorageMetrics {
@@ -22,6 +24,7 @@ final class StorageMetrics {
     private final ReplicaStore replicas;
     private final PendingStore pending;
     private final Compactor compactor;
+    private final KeyTablets keyTablets;
     private final RepairScheduler repairs;
     private final PrometheusRegistry registry;
 
@@ -32,12 +35,14 @@ final class StorageMetrics {
             ReplicaStore replicas,
             PendingStore pending,
             Compactor compactor,
+            KeyTablets keyTablets,
             RepairScheduler repairs,
             PrometheusRegistry registry) {
         this.segments = segments;
         this.replicas = replicas;
         this.pending = pending;
         this.compactor = compactor;
+        this.keyTablets = keyTablets;
         this.repairs = repairs;
         this.registry = registry;
         registerGauge("replicas", "Replicas on this node", StorageStatistics::replicaCount);
@@ -81,7 +86,8 @@ final class StorageMetrics {
     void refreshStatistics() {
 
         int gapReplicaCount = replicas.getReplicasWithGaps().size();
-        long compactingReplicaCount = compactor.getUnsettledReplicas().stream()
+        long compactingReplicaCount = Stream.concat(
+                        compactor.getUnsettledReplicas().stream(), keyTablets.listUnsettledReplicas().stream())
                 .filter(replica -> !replica.hasGap())
                 .count();
         List<StorageDisk> disks = segments.getDisks();
@@ -94,7 +100,7 @@ final class StorageMetrics {
                 replicas.getMaxSegmentCount(),
                 compactor.getMaxCompactionBacklog(),
                 pending.getParts().size(),
-                compactor.getRunningCount(),
+                compactor.getRunningCount() + keyTablets.getRunningMergeCount(),
                 sumValues(onlineDisks, disk -> disk.getFileTable().getLiveBytes()),
                 sumValues(onlineDisks, disk -> disk.getFileTable().sumLogLiveBytes()),
                 sumValues(onlineDisks, disk -> disk.getFileTable().getFileBytes()),
@@ -107,7 +113,7 @@ final class StorageMetrics {
                 segments.getFooterCacheBytes(),
                 List.copyOf(Lists.transform(disks, StorageMetrics::describeDisk)),
                 new StorageStatistics.Totals(
-                        compactor.getCompactedRowCount(),
+                        compactor.getCompactedRowCount() + keyTablets.getCompactedRowCount(),
                         repairs.getRepairedBytes(),
                         replicas.getCorruptRowsetCount(),
                         sumValues(disks, disk -> disk.getMonitor().getFailureCount()),

@@ -22,6 +22,7 @@ import io.cinder.storage.compaction.Compactor;
 import io.cinder.storage.compaction.FileReclaimer;
 import io.cinder.storage.compaction.MergerPool;
 import io.cinder.storage.compaction.Scrubber;
+import io.cinder.storage.key.KeyTablets;
 import io.cinder.storage.publish.HeartbeatSender;
 import io.cinder.storage.publish.PendingPartCleaner;
 import io.cinder.storage.publish.PublishSubscriber;
@@ -74,6 +75,7 @@ public final class StorageService {
     private final Checkpointer checkpointer;
     private final DiskStartup disks;
     private final Compactor compactor;
+    private final KeyTablets keyTablets;
     private final RepairScheduler repairs;
     private final SnapshotReader reader;
     private final StorageMetrics metrics;
@@ -114,13 +116,15 @@ public final class StorageService {
         compactor = new Compactor(
                 context.environment(), segments, replicas, verifier, config.compaction(), mergers, mergeExchange);
         repairs = new RepairScheduler(scheduler, replicas, peers, epoch, config.repair(), compactor::isOverLimit);
+        keyTablets = new KeyTablets(context, replicas, verifier, config.compaction(), mergers);
         reader = new SnapshotReader(
                 scheduler,
                 replicas,
                 verifier,
                 context.incarnation().nodeId(),
-                new ReadCatchUp(replicas, subscriber, repairs));
-        metrics = new StorageMetrics(segments, replicas, pending, compactor, repairs, registry);
+                new ReadCatchUp(replicas, subscriber, repairs),
+                keyTablets::wrapSnapshot);
+        metrics = new StorageMetrics(segments, replicas, pending, compactor, keyTablets, repairs, registry);
         runStore = new RunStore(context, segments, replicas);
         partAssembler =
                 new PartAssembler(context, replicas, pending, runStore, peers, checkpointer, lifecycle::checkServing);
@@ -152,7 +156,12 @@ public final class StorageService {
     /// Starts to serve purges. Storage cannot evaluate the conditions of deletes by itself.
     public void servePurges(RemovedRowFinder finder, ResultFileTracker resultFiles) {
         var eraser = new ReplicaEraser(
-                context.environment().memory().getPool(MemoryShare.COMPACTION), segments, replicas, verifier, finder);
+                context.environment().memory().getPool(MemoryShare.COMPACTION),
+                segments,
+                replicas,
+                verifier,
+                finder,
+                keyTablets);
         lifecycle.registerHandler(
                 PollPurgePass.class,
                 new PurgeService(
@@ -241,6 +250,7 @@ public final class StorageService {
         repairs.setIdleListener(writeCheckpoint);
         maintenance.addJob(repairs::startDueRepairs);
         maintenance.addJob(compactor::startDueMerges);
+        maintenance.addJob(keyTablets::runMaintenance);
         for (StorageDisk disk : segments.getDisks()) {
             var reclaimer = new FileReclaimer(
                     disk, segments, replicas, pending, verifier, config.files().reclaimDelay());
@@ -252,6 +262,7 @@ public final class StorageService {
     private void addComponents() {
         lifecycle.addComponent(() -> reader.setServing(true), () -> reader.setServing(false));
         lifecycle.addComponent(() -> compactor.setEnabled(true), () -> compactor.setEnabled(false));
+        lifecycle.addComponent(() -> keyTablets.setEnabled(true), () -> keyTablets.setEnabled(false));
         for (StorageDisk disk : segments.getDisks()) {
             var scrubber = new Scrubber(disk, replicas, verifier, config.scrubInterval());
             lifecycle.addComponent(scrubber::start, scrubber::stop);

@@ -8,6 +8,7 @@ import com.google.common.collect.MultimapBuilder;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.RecycleBin;
 import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.correction.KeyHistory;
 import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.label.LabelTable;
 import io.cinder.coordinator.machine.EntryStamp;
@@ -53,7 +54,8 @@ public record RemovalCommands(
         OpenTransactions transactions,
         TransactionHistory history,
         RecycleBin recycleBin,
-        RowRemovals removals) {
+        RowRemovals removals,
+        KeyHistory keyHistory) {
     private static final int LABEL_PAGE_SIZE = 1_000;
 
     public void registerHandlers(HandlerRegistry handlers, TransactionCommitter committer) {
@@ -78,6 +80,7 @@ public record RemovalCommands(
         for (RevertLoads.Load load : command.loads()) {
             TableState table = catalog.getTable(load.tableId());
             if (!isReverted(load)) {
+                keyHistory.checkRevertible(table, load, labels);
                 idsByTable.put(table, load.transactionId());
             }
         }
@@ -131,6 +134,7 @@ public record RemovalCommands(
     }
 
     private static void checkColumnsExist(TableState table, DeleteRows command) {
+        DeleteRows.checkSupported(table.getDescriptor());
         for (Column column : command.predicate().columns()) {
             if (!table.getDescriptor().getSchema().columns().contains(column)) {
                 throw new CinderException(

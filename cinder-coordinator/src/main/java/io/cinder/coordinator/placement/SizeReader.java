@@ -70,6 +70,7 @@ public record SizeReader(CatalogState catalog, UsageTracker usage, RowRemovals r
                 totals.sizeBytes,
                 totals.replicatedBytes,
                 totals.replicaCount,
-                removals.getLastChangeIndex(table.getId()) > 0);
+                removals.getLastChangeIndex(table.getId()) > 0
+                        || table.getDescriptor().getSchema().isKeyTable());
     }
 }

@@ -23,6 +23,9 @@ public enum MemoryShare {
     TRANSPORT(2, 12),
     /// The newest log files.
     LOG_CACHE(8, 8),
+    /// The delete vectors and the cached key indexes of key tables.
+    KEY_TABLES(0, 16),
+
     /// Segment footers. Usage above the guarantee needs a [MemoryPool.Reclaimer].
     FOOTER_CACHE(3, 8),
     /// Column chunks. Usage above the guarantee needs a [MemoryPool.Reclaimer].
@@ -38,6 +41,6 @@ public enum MemoryShare {
 
     /// Returns whether an idle process may hold memory of this share.
     public boolean isCache() {
-        return this == LOG_CACHE || this == FOOTER_CACHE || this == CHUNK_CACHE;
+        return this == LOG_CACHE || this == KEY_TABLES || this == FOOTER_CACHE || this == CHUNK_CACHE;
     }
 }

@@ -16,6 +16,7 @@ import io.cinder.protocol.backup.BackupTask;
 import io.cinder.protocol.backup.RestoredTransactionIds;
 import io.cinder.protocol.fileload.FileTaskResult.FilesCopied;
 import io.cinder.storage.purge.RemovedRowFinder;
+import io.cinder.storage.replica.SnapshotScope;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.DeleteVector;
 import io.cinder.storage.segment.Segment;
@@ -87,6 +88,10 @@ final class TabletExporter {
     }
 
     FilesCopied exportTablet(List<TabletIndex.Part> earlierParts) {
+        // A later load replaces rows of earlier parts, and a revert brings others back.
+        if (task.schema().isKeyTable() && !earlierParts.isEmpty()) {
+            return exportTablet(List.of());
+        }
         Set<TabletIndex.FileEntry> storedFiles =
                 earlierParts.isEmpty() ? Set.of() : Set.copyOf(listFiles().values());
         List<TabletIndex.Part> intactParts = earlierParts.stream()
@@ -180,7 +185,9 @@ final class TabletExporter {
             while (eraser.hasMoreRowGroups()) {
                 eraser.exportSegment(
                                 selection.versions(),
-                                index -> removedRows.getOrDefault(index, DeleteVector.EMPTY),
+                                index -> removedRows
+                                        .getOrDefault(index, DeleteVector.EMPTY)
+                                        .addRows(selection.readHiddenRows(index)),
                                 RestoredTransactionIds::mapId,
                                 TARGET_FILE_BYTES)
                         .ifPresent(this::addSegment);
@@ -216,7 +223,11 @@ final class TabletExporter {
     private void readSegments(VersionSet versions, Consumer<SegmentSelection> reader) {
         long snapshotPosition = SnapshotPositions.computePosition(
                 task.snapshot().cluster().epoch(), task.snapshot().logIndex());
-        for (SegmentSelection selection : snapshot.openSegments()) {
+        // A late change with a lower sequence must not bring a deleted key back after a restore either.
+        boolean includesTombstones =
+                task.schema().isKeyTable() && task.schema().getReplaceColumns().sequenceColumnId() != null;
+        var scope = new SnapshotScope(task.removals(), snapshotPosition, includesTombstones);
+        for (SegmentSelection selection : snapshot.openVisibleSegments(scope, _ -> {})) {
             if (selection.segment().getMinSnapshot() > snapshotPosition) {
                 throw new CinderException(
                         ErrorCode.QUERY_CANCELLED,
@@ -226,7 +237,7 @@ final class TabletExporter {
             VersionSet selected = selection.versions().intersect(versions);
             try {
                 if (!selected.isEmpty()) {
-                    reader.accept(new SegmentSelection(selection.segment(), selected));
+                    reader.accept(new SegmentSelection(selection.segment(), selected, selection.mask()));
                     onStep.run();
                 }
             } catch (CinderException failure) {

@@ -12,6 +12,7 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.ddl.DdlCommand;
 import io.cinder.protocol.metadata.RowPredicate;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.protocol.transaction.CommittedLoad;
 import java.nio.ByteBuffer;
@@ -90,6 +91,15 @@ public record DeleteRows(
     public DeleteRows(
             UUID requestId, TableId tableId, RowPredicate predicate, @Nullable Label label, Fingerprint fingerprint) {
         this(requestId, tableId, predicate, label, fingerprint, null);
+    }
+
+    /// Throws for a key table: once a purge had erased the matching rows, earlier rows of their keys could win.
+    public static void checkSupported(TableDescriptor table) {
+        if (table.getSchema().isKeyTable()) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "DELETE is not supported on key table '%s'; load its keys as deletions".formatted(table.getName()));
+        }
     }
 
     @Override

@@ -42,6 +42,13 @@ public record RowRemoval(
                 .toList();
     }
 
+    /// Returns the reverted loads among the removals of a snapshot, which combines them in its first.
+    public static TransactionSet getReverts(List<RowRemoval> removals) {
+        return removals.isEmpty() || !removals.getFirst().isRevert()
+                ? new TransactionSet(new long[0])
+                : removals.getFirst().transactions();
+    }
+
     public boolean appliesToTablet(TabletId tabletId) {
         long id = tabletId.value();
         return excludedTablets.stream().noneMatch(range -> range.startId() <= id && id < range.endId());

@@ -51,7 +51,10 @@ final class PartitionRowCounter {
         for (PartitionSnapshot partition : table.partitions().values()) {
             PartitionId id = partition.descriptor().id();
             RemovedRows cached = lastRemovalIndex == 0 ? new RemovedRows(0, 0) : removedRows.getIfPresent(id);
-            if (cached != null && lastRemovalIndex <= Math.min(cached.snapshotIndex(), table.logIndex())) {
+            // Each load into a key table can replace rows.
+            if (cached != null
+                    && !table.descriptor().getSchema().isKeyTable()
+                    && lastRemovalIndex <= Math.min(cached.snapshotIndex(), table.logIndex())) {
                 rowCounts.put(id, partition.rowCount() - cached.rowCount());
             } else if (isAvailable) {
                 try {

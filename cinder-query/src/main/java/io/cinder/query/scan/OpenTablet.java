@@ -19,6 +19,7 @@ record OpenTablet(ScanRequest.TabletVersion request, TabletSnapshot snapshot) {
                 ? selection
                 : new SegmentSelection(
                         selection.segment(),
-                        selection.versions().intersect(VersionSet.fromArray(request.versionBounds())));
+                        selection.versions().intersect(VersionSet.fromArray(request.versionBounds())),
+                        selection.mask());
     }
 }

@@ -181,7 +181,7 @@ final class RowGroupQueue {
                 return null;
             }
             if (selections == null) {
-                selections = source.snapshot().openSegments(footerMemory::addBytes);
+                selections = source.snapshot().openVisibleSegments(selector.getScope(), footerMemory::addBytes);
                 segments = selector.orderByAge(cache.openTablet(source.request().tabletId(), selections));
                 selections = selector.orderByAge(selections);
                 selections =

@@ -17,6 +17,7 @@ import io.cinder.sql.expression.Evaluator;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.Vectors;
 import io.cinder.storage.segment.ColumnChunk;
+import io.cinder.storage.segment.RowMask;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentVersion;
 import java.util.ArrayList;
@@ -126,6 +127,7 @@ final class RowGroupReader {
         private final boolean isSelective;
         private final @Nullable ColumnChunk[] chunks = new ColumnChunk[columns.size()];
         private final @Nullable RowGroupRemovals removals;
+        private RowMask.@Nullable RowGroupMask winners;
         private long chunkBytes;
         private int batchStartRow;
         private int batchEndRow;
@@ -174,7 +176,7 @@ final class RowGroupReader {
             decodedColumns.clear();
             profile.addScannedRows(batchEndRow - batchStartRow);
             int selectedCount = selectTopValues(applyRangeConditions(firstBlock, endBlock));
-            ColumnBatch result = decodeSelectedRows(skipRemovedRows(selectVisibleRows(selectedCount)));
+            ColumnBatch result = decodeSelectedRows(selectWinners(skipRemovedRows(selectVisibleRows(selectedCount))));
             if (topValues != null && result.getRowCount() > 0) {
                 topValues.addRows(result);
             }
@@ -216,6 +218,18 @@ final class RowGroupReader {
             }
             decodeBatchRows(columns.size() - 1, versions);
             return filter.selectRows(versions.getValues(), selectedRows, selectedCount);
+        }
+
+        /// In a key table. The mask compares each row with all rows of its key, whatever the conditions of the scan.
+        private int selectWinners(int selectedCount) {
+            RowMask mask = rowGroup.selection().mask();
+            if (mask == null || selectedCount == 0) {
+                return selectedCount;
+            }
+            if (winners == null) {
+                winners = mask.openRowGroup(rowGroup.index());
+            }
+            return winners.selectRows(batchStartRow, selectedRows, selectedCount);
         }
 
         private int skipRemovedRows(int selectedCount) {

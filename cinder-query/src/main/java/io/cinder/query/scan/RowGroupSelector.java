@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.query.plan.HashKeys;
 import io.cinder.query.plan.PlanNode;
+import io.cinder.storage.replica.SnapshotScope;
 import io.cinder.storage.segment.KeyRange;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SnapshotPositions;
@@ -41,6 +42,10 @@ final class RowGroupSelector {
 
     RemovalList getStoredDeletes() {
         return storedDeletes;
+    }
+
+    SnapshotScope getScope() {
+        return new SnapshotScope(scan.removals(), snapshotPosition, /* includesTombstones= */ false);
     }
 
     /// Returns tablets or segments, which are listed from the oldest, in the order in which to read them.

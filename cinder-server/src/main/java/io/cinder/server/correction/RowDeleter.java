@@ -68,6 +68,7 @@ record RowDeleter(QueryExecutor queries, StatementContext context) {
         context.getAccount()
                 .checkPrivilege(Privilege.ADMIN, databaseName, statement.table().name());
         TableDescriptor table = catalog.getTable(databaseName, statement.table().name());
+        DeleteRows.checkSupported(table);
         context.fixCurrentTime(now);
         String condition = new SubqueryInliner(query -> queries.startQuery(query, context, /* storesResult= */ false))
                 .inlineSubqueries(statement.condition());

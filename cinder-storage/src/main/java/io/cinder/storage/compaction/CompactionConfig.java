@@ -3,10 +3,14 @@ package io.cinder.storage.compaction;
 import io.cinder.core.memory.MemoryPolicy;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.storage.file.DiskMonitor;
+import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
 import io.cinder.storage.replica.SizeClass;
 import io.cinder.storage.segment.MergePlanner;
+import io.cinder.storage.segment.SegmentSelection;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.ToLongFunction;
 
 /// When and how widely a replica's segments are merged. The first three counts are of *unmerged* segments: those of the
 /// [SizeClass]es `SMALL` and `MEDIUM`.
@@ -62,6 +66,25 @@ public record CompactionConfig(
             return SizeClass.LARGE;
         }
         return sizeBytes >= mediumSegmentBytes ? SizeClass.MEDIUM : SizeClass.SMALL;
+    }
+
+    /// Returns the count that `maxSegmentCount` limits in a key table. It is of rowsets, because history segments delay
+    /// no read.
+    public int countKeyBacklog(Replica replica) {
+        int count = 0;
+        for (Rowset rowset : replica.getRowsets()) {
+            boolean isMergeable = rowset.getLoadTransactionId() != null
+                    ? rowset.getSizeBytes() < maxMergeBytes / 4
+                    : rowset.getSizeBytes() < largeSegmentBytes;
+            count += isMergeable && !rowset.isUnmergeable() ? 1 : 0;
+        }
+        return count;
+    }
+
+    /// See [CompactionPolicy#partitionInputs].
+    public List<List<SegmentSelection>> partitionInputs(
+            List<SegmentSelection> segments, ToLongFunction<SegmentSelection> inputSizer, long maxMemoryBytes) {
+        return new CompactionPolicy(this).partitionInputs(segments, inputSizer, maxMemoryBytes);
     }
 
     /// Returns how long a version stays readable by itself, in a table whose merges combine rows.

@@ -147,6 +147,9 @@ public final class Compactor {
     /// up: large segments, the inputs of large merges that are running here or on a peer, a restored rowset, and
     /// rowsets whose merge would not fit on the disk.
     public int getCompactionBacklog(Replica replica) {
+        if (replicas.isKeyTablet(replica)) {
+            return config.countKeyBacklog(replica);
+        }
         int segmentCount = CompactionPolicy.countUnmerged(replica.getSegmentCounts());
         Candidate candidate = candidates.get(replica);
         if (candidate == null || segmentCount <= config.activeSegmentCount()) {
@@ -203,6 +206,9 @@ public final class Compactor {
 
     private boolean isFullyCompacted(Candidate candidate) {
         Replica replica = candidate.replica;
+        if (replicas.isKeyTablet(replica)) {
+            return true;
+        }
         return candidate.runningCount == 0
                 && policy.isFullyCompacted(replica.getSegmentCounts())
                 && (!combinesRows(replica)
@@ -217,7 +223,7 @@ public final class Compactor {
     }
 
     private void handleReplicaChange(Replica replica) {
-        if (replica.getSegmentCount() == 0) {
+        if (replica.getSegmentCount() == 0 || replicas.isKeyTablet(replica)) {
             return;
         }
         long nowNanos = environment.scheduler().getNanoTime();
@@ -290,7 +296,9 @@ public final class Compactor {
         // Each rank waits longer, so that it can fetch the result of the one before it.
         long rankDelayNanos = config.idleDelay().toNanos() * getRank(replica) / 2;
         boolean isIdle = candidate.loads.isIdle(nowNanos - rankDelayNanos);
-        if (nowNanos - candidate.retryNanos < 0 || !(isIdle || exceedsActiveLimits(replica) || combinesRows(replica))) {
+        if (nowNanos - candidate.retryNanos < 0
+                || replicas.isKeyTablet(replica)
+                || !(isIdle || exceedsActiveLimits(replica) || combinesRows(replica))) {
             return Optional.empty();
         }
         Set<Rowset> merging = findMergingRowsets(candidate);

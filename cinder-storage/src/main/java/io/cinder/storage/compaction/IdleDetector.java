@@ -5,7 +5,7 @@ import java.time.Duration;
 /// Decides whether a stream of writes has ended, so that the work that was put off for further ones should start.
 ///
 /// No fixed delay fits: among hundreds of nodes, a hot replica gets a load only every few seconds.
-final class IdleDetector {
+public final class IdleDetector {
     /// Random arrivals pause this many mean intervals once in 20,000 times.
     private static final int IDLE_INTERVAL_COUNT = 10;
 
@@ -18,13 +18,13 @@ final class IdleDetector {
     private long lastWriteNanos;
     private long meanIntervalNanos;
 
-    IdleDetector(Duration minDelay, long nowNanos) {
+    public IdleDetector(Duration minDelay, long nowNanos) {
         minDelayNanos = minDelay.toNanos();
         lastWriteNanos = nowNanos;
     }
 
     /// Ignores a write that is not after the last one.
-    void recordWrite(long writeNanos) {
+    public void recordWrite(long writeNanos) {
         long intervalNanos = writeNanos - lastWriteNanos;
         if (intervalNanos > 0) {
             meanIntervalNanos +=
@@ -33,12 +33,12 @@ final class IdleDetector {
         }
     }
 
-    boolean isIdle(long nowNanos) {
+    public boolean isIdle(long nowNanos) {
         return nowNanos - lastWriteNanos >= getDelayNanos();
     }
 
     /// Returns whether the pause exceeds any delay, so that the past intervals say nothing about the next one.
-    boolean isExpired(long nowNanos) {
+    public boolean isExpired(long nowNanos) {
         return nowNanos - lastWriteNanos >= MAX_DELAY_NANOS;
     }
 

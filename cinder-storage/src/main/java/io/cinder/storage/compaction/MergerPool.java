@@ -1,6 +1,7 @@
 package io.cinder.storage.compaction;
 
 import io.cinder.core.schema.TableSchema;
+import io.cinder.storage.segment.ResolutionStamp;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentMerger;
 import io.cinder.storage.segment.SegmentOutput;
@@ -13,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
 
 /// Reuses the scratch memory of [SegmentMerger] across merges. Thread-safe; it holds one merger per concurrent merge.
 public final class MergerPool {
@@ -33,6 +35,13 @@ public final class MergerPool {
     long combineSegments(TableSchema schema, List<SegmentSelection> inputs, VersionSet range, SegmentOutput output)
             throws IOException {
         return runMerge(merger -> merger.combineSegments(schema, inputs, range, output));
+    }
+
+    /// See [SegmentMerger#mergeKeySegments].
+    public long mergeKeySegments(
+            TableSchema schema, List<SegmentSelection> inputs, @Nullable ResolutionStamp stamp, SegmentOutput output)
+            throws IOException {
+        return runMerge(merger -> merger.mergeKeySegments(schema, inputs, stamp, output));
     }
 
     /// See [SegmentMerger#mergeLoadSegments].

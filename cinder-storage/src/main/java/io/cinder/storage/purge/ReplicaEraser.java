@@ -11,6 +11,7 @@ import io.cinder.protocol.correction.ReadPurgeScope;
 import io.cinder.storage.file.FileLease;
 import io.cinder.storage.file.SegmentFileWriter;
 import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.key.KeyTablets;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.replica.Rowset;
@@ -35,7 +36,8 @@ public record ReplicaEraser(
         SegmentStore segments,
         ReplicaStore replicas,
         RowsetVerifier verifier,
-        RemovedRowFinder finder) {
+        RemovedRowFinder finder,
+        KeyTablets keyTablets) {
     /// Returns whether any of the replica's current rowsets has such values.
     ///
     /// @param beforeErasure runs before each rowset is replaced
@@ -56,6 +58,9 @@ public record ReplicaEraser(
         CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
         if (replica.isRemoved()) {
             return result;
+        }
+        if (replicas.isKeyTablet(replica)) {
+            return keyTablets.purgeRows(replica, beforeErasure, checkActive);
         }
         TableSchema schema = replicas.getSchema(replica);
 

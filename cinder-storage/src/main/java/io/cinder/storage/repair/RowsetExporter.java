@@ -77,7 +77,7 @@ final class RowsetExporter {
     /// Exports only the requested rows if they are a small part of `rowset` and fit. Otherwise it returns false.
     private boolean extractRequestedVersions(Rowset rowset) throws IOException {
         VersionSet versions = rowset.getVersions().intersect(requestedVersions);
-        if (versions.equals(rowset.getVersions()) || rowset.isCombined()) {
+        if (versions.equals(rowset.getVersions()) || rowset.isCombined() || schema.isKeyTable()) {
             return false;
         }
         double rowFraction = computeRequestedRowFraction(rowset);

@@ -3,6 +3,7 @@ package io.cinder.storage.replica;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Workers;
 import io.cinder.storage.file.FileLease;
 import io.cinder.storage.segment.SegmentSelection;
@@ -86,6 +87,12 @@ final class LeasedSnapshot implements TabletSnapshot {
     }
 
     private SegmentSelection excludeLaterVersions(SegmentSelection selection) {
+        if (selection.segment().hasKeyIndex()) {
+            throw new CinderException(
+                    ErrorCode.VERSION_NOT_AVAILABLE,
+                    "The node does not know yet that tabletId=%s belongs to a key table"
+                            .formatted(replica.getTabletId()));
+        }
         return selection.versions().getMaxVersion() <= version
                 ? selection
                 : new SegmentSelection(

@@ -171,7 +171,7 @@ public final class Replica {
         return segments.getDisk(rowset);
     }
 
-    FileLease leaseRowsets() {
+    public FileLease leaseRowsets() {
         return rowsets.openLease();
     }
 

@@ -123,6 +123,12 @@ public final class ReplicaStore {
         return schemas.get(replica.getTableId());
     }
 
+    /// Returns whether `replica` is known to belong to a key table, which `io.cinder.storage.key` maintains.
+    public boolean isKeyTablet(Replica replica) {
+        TableSchema schema = findSchema(replica);
+        return schema != null && schema.isKeyTable();
+    }
+
     /// Ignores an older schema, because events can be older than the assignments that precede them.
     public void updateTable(TableDescriptor table) {
         schemas.merge(

@@ -95,6 +95,11 @@ public final class Rowset implements SegmentHolder {
         return openSegments(_ -> {});
     }
 
+    /// Opens one of [#getSegments]. It blocks unless the footer is cached.
+    public SegmentSelection openSegment(int index) {
+        return new SegmentSelection(segments.get(index).openCached(this::readFooter, _ -> {}), versions);
+    }
+
     /// See [TabletSnapshot#openSegments(LongConsumer)].
     List<SegmentSelection> openSegments(LongConsumer addBytes) {
         List<SegmentSelection> opened = new ArrayList<>(segments.size());

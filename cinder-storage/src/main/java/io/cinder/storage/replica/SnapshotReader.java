@@ -26,6 +26,7 @@ public final class SnapshotReader implements ReplicaReader {
     private final RowsetVerifier verifier;
     private final NodeId nodeId;
     private final CatchUp catchUp;
+    private final SnapshotDecorator decorator;
     private final Map<TabletId, List<WaitingRead>> waitingReads = new LinkedHashMap<>();
     private boolean serving;
 
@@ -38,8 +39,19 @@ public final class SnapshotReader implements ReplicaReader {
         void fetchVersions(TabletId tabletId, long version);
     }
 
+    /// Adds the rule of a table's kind to a snapshot that was opened just now.
+    public interface SnapshotDecorator {
+        TabletSnapshot wrapSnapshot(Replica replica, long version, TabletSnapshot snapshot);
+    }
+
     public SnapshotReader(
-            Scheduler scheduler, ReplicaStore replicas, RowsetVerifier verifier, NodeId nodeId, CatchUp catchUp) {
+            Scheduler scheduler,
+            ReplicaStore replicas,
+            RowsetVerifier verifier,
+            NodeId nodeId,
+            CatchUp catchUp,
+            SnapshotDecorator decorator) {
+        this.decorator = decorator;
         this.scheduler = scheduler;
         this.replicas = replicas;
         this.verifier = verifier;
@@ -58,13 +70,17 @@ public final class SnapshotReader implements ReplicaReader {
     public CompletableFuture<TabletSnapshot> openSnapshot(TabletId tabletId, long version, Duration timeout) {
         Replica replica = replicas.findReplica(tabletId);
         if (replica != null && canRead(replica, version)) {
-            return CompletableFuture.completedFuture(new LeasedSnapshot(verifier, replica, version));
+            return CompletableFuture.completedFuture(leaseSnapshot(replica, version));
         }
         var read = new WaitingRead(tabletId, version, scheduler.getNanoTime() + timeout.toNanos());
         waitingReads.computeIfAbsent(tabletId, _ -> new ArrayList<>()).add(read);
         scheduleCatchUp(read, FIRST_CATCH_UP_DELAY.toNanos());
         catchUp.pollPublishes();
         return read.result;
+    }
+
+    private TabletSnapshot leaseSnapshot(Replica replica, long version) {
+        return decorator.wrapSnapshot(replica, version, new LeasedSnapshot(verifier, replica, version));
     }
 
     private boolean canRead(Replica replica, long version) {
@@ -98,7 +114,7 @@ public final class SnapshotReader implements ReplicaReader {
         for (WaitingRead read : List.copyOf(reads)) {
             if (canRead(replica, read.version)) {
                 removeRead(read);
-                var snapshot = new LeasedSnapshot(verifier, replica, read.version);
+                TabletSnapshot snapshot = leaseSnapshot(replica, read.version);
                 // The caller continues in a task of its own, and not in the middle of a change to the store.
                 scheduler.execute(() -> {
                     if (!read.result.complete(snapshot)) {

@@ -18,6 +18,13 @@ public interface TabletSnapshot extends AutoCloseable {
         return openSegments();
     }
 
+    /// Like [#openSegments(LongConsumer)], and the only way to read a key table. Its selections have masks, which hide
+    /// the
+    /// rows that do not win their keys. The caller still applies the removals of `scope`.
+    default List<SegmentSelection> openVisibleSegments(SnapshotScope scope, LongConsumer addBytes) {
+        return openSegments(addBytes);
+    }
+
     /// Returns the workers of the disk with its oldest rowset. In these, a read that hangs delays no other disk.
     Optional<Workers> findWorkers();
 

@@ -11,6 +11,7 @@ import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TableSchema;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -367,6 +368,14 @@ final class MergeBuffer {
             if (coversAllRows || block.input().selection.versions().contains(versions.getValues()[row])) {
                 selectedRows[count++] = offset + row;
             }
+        }
+        RowMask mask = block.input().selection.mask();
+        if (mask != null) {
+            int[] candidates = Arrays.copyOfRange(selectedRows, selectedCount, count);
+            int keptCount = mask.openRowGroup(block.rowGroupIndex())
+                    .selectRows(block.blockIndex() * Segment.BLOCK_ROW_COUNT - offset, candidates, candidates.length);
+            System.arraycopy(candidates, 0, selectedRows, selectedCount, keptCount);
+            count = selectedCount + keptCount;
         }
         selectedCount = count;
     }

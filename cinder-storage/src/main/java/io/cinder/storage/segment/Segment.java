@@ -113,6 +113,22 @@ public final class Segment {
         return footer.findSection(SegmentSection.COMBINED_VERSIONS) != null;
     }
 
+    /// Returns whether it belongs to a key table.
+    public boolean hasKeyIndex() {
+        return footer.findSection(SegmentSection.KEY_INDEX) != null;
+    }
+
+    /// Requires [#hasKeyIndex].
+    public KeyIndex openKeyIndex() {
+        SegmentSection section = requireNonNull(footer.findSection(SegmentSection.KEY_INDEX), "No key index");
+        return new KeyIndex(source, footer, section.header(), binding == null ? 0 : binding.version());
+    }
+
+    public @Nullable ResolutionStamp findResolutionStamp() {
+        SegmentSection section = footer.findSection(SegmentSection.RESOLUTION_STAMP);
+        return section == null ? null : ResolutionStamp.read(section.header());
+    }
+
     /// Returns the bounds of all rows, whatever their versions, or null if the footer has none for that column.
     public @Nullable ColumnBounds findBounds(int columnId) {
         SegmentSection section = footer.findSection(SegmentSection.COLUMN_BOUNDS);
@@ -170,7 +186,7 @@ public final class Segment {
     /// Returns whether the segment stores the values of a column that `schema` has dropped.
     public boolean hasDroppedColumn(TableSchema schema) {
         return Arrays.stream(footer.columnIds())
-                .anyMatch(id -> id != VERSION_COLUMN.id()
+                .anyMatch(id -> id >= 0
                         && id < schema.getNextColumnId()
                         && schema.columns().stream().noneMatch(column -> column.id() == id));
     }

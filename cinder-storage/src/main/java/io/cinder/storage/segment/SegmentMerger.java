@@ -62,6 +62,27 @@ public final class SegmentMerger {
         return versions;
     }
 
+    /// Like [#mergeSegments], for a key table. It returns the number of rows, and writes nothing without any.
+    public long mergeKeySegments(
+            TableSchema tableSchema,
+            List<SegmentSelection> inputs,
+            @Nullable ResolutionStamp stamp,
+            SegmentOutput output)
+            throws IOException {
+        TableSchema schema = selectOutputSchema(tableSchema, inputs);
+        List<Column> columns = listMergedColumns(schema);
+        List<SegmentVersion> versions = SegmentSelection.readVersions(inputs);
+        long rowCount = SegmentVersion.sumRowCounts(versions);
+        if (rowCount > 0) {
+            writeRows(schema, columns, inputs, rowCount, computeMaxStringBytes(inputs), null, output);
+            if (stamp != null) {
+                stamp.addSection(writer);
+            }
+            finishSegment(schema, columns, versions, findMinSnapshot(inputs), output);
+        }
+        return rowCount;
+    }
+
     /// Like [#mergeSegments], and combines the rows with equal keys by the table's [MergeRule]. It returns the
     /// number of rows that it has read.
     ///

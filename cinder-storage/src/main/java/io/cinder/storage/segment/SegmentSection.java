@@ -21,11 +21,17 @@ record SegmentSection(int type, int[] pageLengths, byte[] header) {
     /// It is empty, and marks a segment whose rows each stand for rows of all its versions; see [Segment#isCombined].
     static final int COMBINED_VERSIONS = 1;
 
+    /// Its header is that of the [KeyIndex]. The rows of such a segment supersede each other.
+    static final int KEY_INDEX = 3;
+
+    /// Its header is a [ResolutionStamp].
+    static final int RESOLUTION_STAMP = 4;
+
     private static final int[] NO_PAGES = {};
 
     static SegmentSection read(ByteReader footer) {
         int type = footer.readCount();
-        if (isRequired(type) && type != COMBINED_VERSIONS) {
+        if (isRequired(type) && type != COMBINED_VERSIONS && type != KEY_INDEX) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED_FORMAT_VERSION,
                     "Cannot read a segment with the required sectionType=" + type);

@@ -9,6 +9,7 @@ import io.cinder.core.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /// Writes the sections of one segment after another into a buffer. Reusable; not thread-safe.
 ///
@@ -23,6 +24,8 @@ final class SegmentWriter {
     private final List<ColumnBounds> columnBounds = new ArrayList<>();
     private final List<SegmentSection> sections = new ArrayList<>();
     private final ByteWriter sectionPages = new ByteWriter();
+    private @Nullable KeyIndexWriter keyIndex;
+
     private long rowCount;
     private int rowGroupCount;
     private long maxRowGroupBytes;
@@ -49,6 +52,9 @@ final class SegmentWriter {
         keyBounds.setPosition(0);
         hashFilters.clear();
         columnBounds.clear();
+        if (keyIndex != null) {
+            keyIndex.startSegment();
+        }
         sections.clear();
         sectionPages.setPosition(0);
         rowCount = 0;
@@ -72,6 +78,9 @@ final class SegmentWriter {
             addBounds(sorted.batch().getVector(columnIndex).getType(), columnIndex, rowGroup);
             sizeBytes += (long) length + rowGroup.stringSizes()[columnIndex];
             stringBytes += rowGroup.stringSizes()[columnIndex];
+        }
+        if (schema.isKeyTable()) {
+            sizeBytes += writeKeyIndex(schema, rowGroup);
         }
         maxRowGroupBytes = Math.max(maxRowGroupBytes, sizeBytes);
         rowGroupCount++;
@@ -117,12 +126,18 @@ final class SegmentWriter {
             columnBounds.forEach(bounds -> bounds.write(header));
             addSection(SegmentSection.COLUMN_BOUNDS, header.copyContents(), List.of());
         }
+        if (schema.isKeyTable()) {
+            addSection(SegmentSection.KEY_INDEX, getKeyIndex().encodeHeader(), List.of());
+        }
         output.writeBytes(sectionPages.getBytes(), 0, sectionPages.getPosition());
         int formatVersion = SegmentFormat.selectVersion(schema);
         int footerStart = output.getPosition();
-        output.writeVarint(columns.size());
+        output.writeVarint(columns.size() + (schema.isKeyTable() ? 1L : 0L));
         for (Column column : columns) {
             output.writeSignedVarint(column.id());
+        }
+        if (schema.isKeyTable()) {
+            output.writeSignedVarint(KeyIndex.COLUMN_ID);
         }
         output.writeVarint(rowGroupCount);
         output.writeBytes(rowGroupIndex.getBytes(), 0, rowGroupIndex.getPosition());
@@ -156,6 +171,30 @@ final class SegmentWriter {
         output.writeInt(formatVersion);
         output.writeInt(SegmentFormat.MAGIC);
         output.writeChecksum(trailerStart);
+    }
+
+    /// Ends a row group with the chunk of the [KeyIndex], and returns its length.
+    private int writeKeyIndex(TableSchema schema, RowGroup rowGroup) {
+        List<Column> columns = SegmentMerger.listMergedColumns(schema);
+        int start = output.getPosition();
+        getKeyIndex()
+                .writeChunk(
+                        schema,
+                        index -> ColumnChunk.parse(
+                                new ByteReader(encoder.getChunkBytes(), rowGroup.chunkOffsets()[index]),
+                                columns.get(index).type(),
+                                rowGroup.to() - rowGroup.from()),
+                        /* hasVersions= */ rowGroup.chunkOffsets().length == columns.size(),
+                        output);
+        rowGroupIndex.writeVarint((long) output.getPosition() - start);
+        return output.getPosition() - start;
+    }
+
+    private KeyIndexWriter getKeyIndex() {
+        if (keyIndex == null) {
+            keyIndex = new KeyIndexWriter();
+        }
+        return keyIndex;
     }
 
     private void addBounds(DataType type, int columnIndex, RowGroup rowGroup) {

@@ -1,0 +1,218 @@
+package io.cinder.storage.key;
+
+import com.google.common.collect.Range;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.memory.MemoryReservation;
+import io.cinder.protocol.metadata.TransactionSet;
+import io.cinder.storage.replica.TabletSnapshot;
+import io.cinder.storage.segment.KeyFilter;
+import io.cinder.storage.segment.KeyIndex;
+import io.cinder.storage.segment.ResolutionStamp;
+import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.SegmentSelection;
+import io.cinder.storage.segment.SegmentVersion;
+import io.cinder.storage.segment.VersionSet;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// An open segment of a key tablet, with what the replica has derived for it and cached of its index. Thread-safe.
+final class KeySegment implements AutoCloseable {
+    private static final int OVERHEAD_BYTES = 512;
+    private static final int ENTRY_OVERHEAD_BYTES = 128;
+
+    private final Segment segment;
+    private final VersionSet rowsetVersions;
+    private final VersionSet versions;
+    private final long rowCount;
+    private final KeyIndex index;
+    private final @Nullable ResolutionStamp stamp;
+    private final KeyMemory memory;
+    private final MemoryReservation indexMemory;
+    private final MemoryReservation vectorMemory;
+
+    // By row group. The elements are immutable, so a read without the lock at worst misses one.
+    private final KeyIndex.@Nullable Directory[] directories;
+    private final @Nullable KeyFilter[] filters;
+
+    private volatile @Nullable SupersededRows vector;
+    private volatile @Nullable Reverts lastReverts;
+    private volatile @Nullable Range<TransactionId> transactionRange;
+    private volatile boolean hasReadFailure;
+
+    private record Reverts(TransactionSet transactions, VersionSet versions) {}
+
+    /// @param selection with the versions of the segment's rowset
+    KeySegment(SegmentSelection selection, KeyMemory memory) {
+        this.memory = memory;
+        segment = selection.segment();
+        rowsetVersions = selection.versions();
+        rowCount = segment.getRowCount();
+        versions = rowsetVersions.intersect(VersionSet.ofRange(segment.getMinVersion(), segment.getMaxVersion()));
+        index = segment.openKeyIndex();
+        stamp = segment.findResolutionStamp();
+        directories = new KeyIndex.Directory[segment.getRowGroupCount()];
+        filters = new KeyFilter[segment.getRowGroupCount()];
+        vectorMemory = memory.vectors().openReservation("a delete vector");
+        indexMemory = memory.indexes().openReservation("a key index");
+        indexMemory.forceAddBytes(OVERHEAD_BYTES + segment.getFooterMemoryBytes());
+    }
+
+    Segment getSegment() {
+        return segment;
+    }
+
+    /// Returns the versions of its rowset that it may have rows of. Rows of other versions are hidden.
+    VersionSet getVersions() {
+        return versions;
+    }
+
+    long getRowCount() {
+        return rowCount;
+    }
+
+    boolean hasRows() {
+        return rowCount > 0 && !versions.isEmpty();
+    }
+
+    KeyIndex getIndex() {
+        return index;
+    }
+
+    @Nullable
+    ResolutionStamp getStamp() {
+        return stamp;
+    }
+
+    boolean hasStamp(ResolutionStamp.Kind kind) {
+        return stamp != null && stamp.kind() == kind;
+    }
+
+    /// Returns the reverted loads of its rowset whose rows have been erased.
+    VersionSet getErasedReverts() {
+        return stamp != null && stamp.kind() == ResolutionStamp.Kind.ERASURE
+                ? stamp.revertedVersions().intersect(rowsetVersions)
+                : VersionSet.EMPTY;
+    }
+
+    @Nullable
+    SupersededRows getVector() {
+        return vector;
+    }
+
+    void setVector(@Nullable SupersededRows newVector) {
+        vector = newVector;
+        updateVectorMemory();
+    }
+
+    /// Frees the log of its vector.
+    void trimVector() {
+        SupersededRows current = vector;
+        if (current != null) {
+            current.raiseMinVersion(current.getCheckedVersion());
+            updateVectorMemory();
+        }
+    }
+
+    synchronized void updateVectorMemory() {
+        SupersededRows current = vector;
+        vectorMemory.forceAddBytes((current == null ? 0 : current.getSizeBytes()) - vectorMemory.getSizeBytes());
+    }
+
+    /// Returns whether a read of its index has found damage, which its reader may attribute to another segment.
+    boolean hasReadFailure() {
+        return hasReadFailure;
+    }
+
+    /// Returns the versions of its rows that `reverts` contains. It blocks, unless the previous call had that instance.
+    VersionSet findRevertedVersions(TransactionSet reverts) {
+        if (reverts.bounds().length == 0 || !hasRows()) {
+            return VersionSet.EMPTY;
+        }
+        Reverts last = lastReverts;
+        if (last == null || !last.transactions().equals(reverts)) {
+            last = new Reverts(reverts, runRead(() -> readRevertedVersions(reverts)));
+            lastReverts = last;
+        }
+        return last.versions();
+    }
+
+    /// Returns the number of its rows whose version is not in `selected`. It blocks if there may be any.
+    long countRowsOutside(VersionSet selected) {
+        return selected.containsRange(segment.getMinVersion(), segment.getMaxVersion())
+                ? 0
+                : rowCount
+                        - SegmentVersion.sumRowCounts(runRead(
+                                () -> SegmentSelection.readVersions(List.of(new SegmentSelection(segment, selected)))));
+    }
+
+    /// It blocks unless the directory is cached.
+    KeyIndex.Directory readDirectory(int rowGroupIndex) {
+        KeyIndex.Directory directory = directories[rowGroupIndex];
+        if (directory == null) {
+            directory = runRead(() -> index.readDirectory(rowGroupIndex));
+            cacheDirectory(rowGroupIndex, directory);
+        }
+        return directory;
+    }
+
+    @Nullable
+    KeyFilter findCachedFilter(int rowGroupIndex) {
+        return filters[rowGroupIndex];
+    }
+
+    /// Reads a filter into the cache. The filters of large segments leave room for those of small ones, which save
+    /// more reads per byte. It blocks.
+    synchronized void cacheFilter(int rowGroupIndex) {
+        long sizeBytes = (long) ENTRY_OVERHEAD_BYTES + KeyFilter.computeSizeBytes(segment.getRowCount(rowGroupIndex));
+        if (filters[rowGroupIndex] == null
+                && memory.indexes().getAvailableBytes() >= sizeBytes * filters.length
+                && indexMemory.tryAddBytes(sizeBytes)) {
+            filters[rowGroupIndex] = runRead(() -> index.readFilter(rowGroupIndex));
+        }
+    }
+
+    /// Runs a read of this segment, and remembers damage.
+    <T> T runRead(Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (CinderException failure) {
+            if (TabletSnapshot.isDamage(failure)) {
+                hasReadFailure = true;
+            }
+            throw failure;
+        }
+    }
+
+    /// Releases its memory. Running readers may continue.
+    @Override
+    public void close() {
+        indexMemory.close();
+        vectorMemory.close();
+    }
+
+    private synchronized void cacheDirectory(int rowGroupIndex, KeyIndex.Directory directory) {
+        if (directories[rowGroupIndex] == null
+                && indexMemory.tryAddBytes((long) ENTRY_OVERHEAD_BYTES + index.getDirectoryBytes(rowGroupIndex))) {
+            directories[rowGroupIndex] = directory;
+        }
+    }
+
+    private VersionSet readRevertedVersions(TransactionSet reverts) {
+        Range<TransactionId> range = transactionRange;
+        if (range == null) {
+            range = segment.readTransactionRange();
+            transactionRange = range;
+        }
+        if (reverts.isUniformBetween(range.lowerEndpoint(), range.upperEndpoint())
+                && !reverts.contains(range.lowerEndpoint())) {
+            return VersionSet.EMPTY;
+        }
+        return VersionSet.unionOf(segment.readVersions().stream()
+                        .filter(entry -> reverts.contains(entry.transactionId()))
+                        .map(entry -> VersionSet.of(entry.version()))
+                        .toList())
+                .intersect(versions);
+    }
+}

@@ -1,0 +1,193 @@
+package io.cinder.storage.key;
+
+import io.cinder.protocol.metadata.TransactionSet;
+import io.cinder.storage.segment.ResolutionStamp;
+import io.cinder.storage.segment.RowBitmap;
+import io.cinder.storage.segment.RowMask;
+import io.cinder.storage.segment.SegmentSelection;
+import io.cinder.storage.segment.VersionSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// The winning rows of a key tablet at one version, with one set of reverts. Thread-safe; its masks may block.
+final class KeyView {
+    private static final RowMask.RowGroupMask ALL_ROWS = (_, _, count) -> count;
+
+    private final long version;
+    private final int epoch;
+    private final VersionSet revertedVersions;
+    private final VersionSet effectiveVersions;
+
+    /// The segments that may have a winning row, each with its effective versions.
+    private final List<Source> sources = new ArrayList<>();
+
+    record Source(KeySegment segment, VersionSet versions) {
+        KeyCursor openCursor() {
+            return new KeyCursor(segment, versions);
+        }
+    }
+
+    /// It blocks.
+    ///
+    /// @param segments hold every version up to `version`, and may hold later ones
+    KeyView(List<KeySegment> segments, long version, TransactionSet reverts, int epoch) {
+        this.version = version;
+        this.epoch = epoch;
+        VersionSet reverted = VersionSet.EMPTY;
+        for (KeySegment segment : segments) {
+            VersionSet found = segment.hasRows() ? segment.findRevertedVersions(reverts) : segment.getErasedReverts();
+            reverted = found.isEmpty() ? reverted : reverted.union(found);
+        }
+        revertedVersions = limitVersions(reverted, version);
+        effectiveVersions = VersionSet.ofRange(1, version).subtract(revertedVersions);
+        for (KeySegment segment : segments) {
+            if (segment.hasRows() && !isHistory(segment)) {
+                VersionSet versions = getEffectiveVersions(segment);
+                if (!versions.isEmpty()) {
+                    sources.add(new Source(segment, versions));
+                }
+            }
+        }
+    }
+
+    long getVersion() {
+        return version;
+    }
+
+    VersionSet getRevertedVersions() {
+        return revertedVersions;
+    }
+
+    List<Source> getSources() {
+        return sources;
+    }
+
+    /// Returns the versions of `segment` that are in the snapshot and not reverted.
+    VersionSet getEffectiveVersions(KeySegment segment) {
+        VersionSet versions = segment.getVersions();
+        return effectiveVersions.containsAll(versions) ? versions : versions.intersect(effectiveVersions);
+    }
+
+    /// Returns whether the stamp of `segment` proves that none of its rows wins.
+    boolean isHistory(KeySegment segment) {
+        return segment.hasStamp(ResolutionStamp.Kind.HISTORY) && getStampedVersion(segment) > 0;
+    }
+
+    /// Returns the version of the stamp of `segment`, or 0 unless that holds for this view.
+    long getStampedVersion(KeySegment segment) {
+        ResolutionStamp stamp = segment.getStamp();
+        return stamp != null
+                        && stamp.epoch() == epoch
+                        && stamp.version() <= version
+                        && stamp.revertedVersions().equals(limitVersions(revertedVersions, stamp.version()))
+                ? stamp.version()
+                : 0;
+    }
+
+    /// Returns a stamp with this view's knowledge up to `stampedVersion`.
+    ResolutionStamp createStamp(ResolutionStamp.Kind kind, long stampedVersion) {
+        return new ResolutionStamp(kind, epoch, stampedVersion, limitVersions(revertedVersions, stampedVersion));
+    }
+
+    /// Returns the row of each key.
+    List<SegmentSelection> selectWinners(boolean includesTombstones) {
+        List<SegmentSelection> selections = new ArrayList<>(sources.size());
+        for (Source source : sources) {
+            KeySegment segment = source.segment();
+            selections.add(new SegmentSelection(
+                    segment.getSegment(),
+                    source.versions(),
+                    index -> openRowGroup(segment, index, includesTombstones)));
+        }
+        return selections;
+    }
+
+    /// Returns for each row group the rows that no other row supersedes. That is arbitrary for the rows outside
+    /// [#getEffectiveVersions]. It blocks.
+    List<RowBitmap> readWinners(KeySegment segment, Runnable checkActive) {
+        List<RowBitmap> bitmaps = new ArrayList<>();
+        for (int index = 0; index < segment.getSegment().getRowGroupCount(); index++) {
+            checkActive.run();
+            int rowCount = segment.getSegment().getRowCount(index);
+            bitmaps.add(
+                    isHistory(segment)
+                            ? new RowBitmap(RowBitmap.allocateWords(rowCount)).invert()
+                            : RowBitmap.copyOf(openRowGroup(segment, index, /* includesTombstones= */ true), rowCount));
+        }
+        return bitmaps;
+    }
+
+    /// Adds the rows of `segment` that win their keys to `winners`, and the superseded and reverted ones to `losers`.
+    /// It
+    /// blocks.
+    ///
+    /// @param segment has no version above the view's
+    void splitRows(KeySegment segment, List<SegmentSelection> winners, List<SegmentSelection> losers) {
+        VersionSet effective = getEffectiveVersions(segment);
+        if (!effective.isEmpty()) {
+            List<RowBitmap> bitmaps = readWinners(segment, () -> {});
+            List<RowBitmap> inverted = bitmaps.stream().map(RowBitmap::invert).toList();
+            winners.add(new SegmentSelection(segment.getSegment(), effective, bitmaps::get));
+            if (hasLosers(segment, bitmaps)) {
+                losers.add(new SegmentSelection(segment.getSegment(), effective, inverted::get));
+            }
+        }
+        VersionSet reverted = segment.getVersions().subtract(effective);
+        if (!reverted.isEmpty()) {
+            losers.add(new SegmentSelection(segment.getSegment(), reverted));
+        }
+    }
+
+    private static boolean hasLosers(KeySegment segment, List<RowBitmap> winners) {
+        for (int index = 0; index < winners.size(); index++) {
+            if (!winners.get(index).containsAllRows(segment.getSegment().getRowCount(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private RowMask.RowGroupMask openRowGroup(KeySegment segment, int rowGroupIndex, boolean includesTombstones) {
+        SupersededRows.Marks marks = findMarks(segment, rowGroupIndex);
+        long[] words = marks == null ? null : marks.words();
+        if (!includesTombstones && segment.getIndex().getTombstoneCount(rowGroupIndex) > 0) {
+            long[] target = words != null
+                    ? words
+                    : RowBitmap.allocateWords(segment.getSegment().getRowCount(rowGroupIndex));
+            words = segment.runRead(() -> {
+                segment.getIndex().readTombstones(rowGroupIndex, target);
+                return target;
+            });
+        }
+        RowMask.RowGroupMask unmarked = words == null ? ALL_ROWS : new RowBitmap(words);
+        long checkedVersion = marks == null ? getStampedVersion(segment) : marks.checkedVersion();
+        if (checkedVersion >= version) {
+            return unmarked;
+        }
+        // The rows of a version above the checked one have been compared with nothing.
+        long comparedVersion = segment.getVersions().getMaxVersion() > checkedVersion ? 0 : checkedVersion;
+        List<KeyCursor> rivals = new ArrayList<>();
+        for (Source source : sources.reversed()) {
+            if (source.versions().getMaxVersion() > comparedVersion) {
+                rivals.add(source.openCursor());
+            }
+        }
+        var probing = new ProbingMask(new KeyCursor(segment, VersionSet.ALL), rowGroupIndex, rivals);
+        return (firstRow, offsets, count) ->
+                probing.selectRows(firstRow, offsets, unmarked.selectRows(firstRow, offsets, count));
+    }
+
+    private SupersededRows.@Nullable Marks findMarks(KeySegment segment, int rowGroupIndex) {
+        SupersededRows vector = segment.getVector();
+        return vector != null && revertedVersions.equals(limitVersions(vector.getRevertedVersions(), version))
+                ? vector.copyMarks(rowGroupIndex, version)
+                : null;
+    }
+
+    private static VersionSet limitVersions(VersionSet versions, long lastVersion) {
+        return versions.isEmpty() || versions.getMaxVersion() <= lastVersion
+                ? versions
+                : versions.intersect(VersionSet.ofRange(1, lastVersion));
+    }
+}

@@ -1,0 +1,86 @@
+package io.cinder.storage.key;
+
+import io.cinder.storage.segment.EncodedKey;
+import io.cinder.storage.segment.RowMask;
+import java.util.Arrays;
+import java.util.List;
+
+/// Merge on read: hides the rows of one row group that a row of other segments outranks. One thread at a time.
+///
+/// It joins the candidate rows with each segment in turn, and each side skips to the other's next key. So the cost
+/// follows the smaller side: a lookup reads a page of each segment, and a few new loads cost a scan little.
+final class ProbingMask implements RowMask.RowGroupMask {
+    private final KeyCursor own;
+    private final int rowGroupIndex;
+    private final List<KeyCursor> others;
+
+    private final EncodedKey key = new EncodedKey();
+    private final RowRank rank = new RowRank();
+    private final RowRank highestRank = new RowRank();
+
+    /// @param others the segments whose rows may supersede, with the versions of the snapshot; also that of `own`
+    ProbingMask(KeyCursor own, int rowGroupIndex, List<KeyCursor> others) {
+        this.own = own;
+        this.rowGroupIndex = rowGroupIndex;
+        this.others = others;
+    }
+
+    @Override
+    public int selectRows(int firstRow, int[] offsets, int count) {
+        int remainingCount = count;
+        for (KeyCursor other : others) {
+            remainingCount = removeOutrankedRows(other, firstRow, offsets, remainingCount);
+        }
+        return remainingCount;
+    }
+
+    private int removeOutrankedRows(KeyCursor other, int firstRow, int[] offsets, int count) {
+        int keptCount = 0;
+        int index = 0;
+        while (index < count) {
+            own.moveToRow(rowGroupIndex, firstRow + offsets[index]);
+            own.copyKey(key);
+            boolean hasLaterKey = other.seekKey(key);
+            if (hasLaterKey && other.isAtKey(key)) {
+                boolean hasRival = findHighestRank(other);
+                do {
+                    own.readRank(rank);
+                    if (!hasRival || RowRank.compareRanks(highestRank, rank) <= 0) {
+                        offsets[keptCount++] = offsets[index];
+                    }
+                } while (++index < count && hasKey(firstRow + offsets[index]));
+                continue;
+            }
+            int endRow = hasLaterKey ? findFirstRowFrom(other, firstRow + offsets[count - 1]) : Integer.MAX_VALUE;
+            int endIndex = Arrays.binarySearch(offsets, index, count, endRow - firstRow);
+            endIndex = endIndex >= 0 ? endIndex : -endIndex - 1;
+            System.arraycopy(offsets, index, offsets, keptCount, endIndex - index);
+            keptCount += endIndex - index;
+            index = endIndex;
+        }
+        return keptCount;
+    }
+
+    /// Returns whether `other` has a row of [#key] in the snapshot.
+    private boolean findHighestRank(KeyCursor other) {
+        boolean isFound = false;
+        do {
+            if (other.readRank(rank) && (!isFound || RowRank.compareRanks(rank, highestRank) > 0)) {
+                highestRank.copyFrom(rank);
+                isFound = true;
+            }
+        } while (other.moveToNextRow() && other.isAtKey(key));
+        return isFound;
+    }
+
+    private boolean hasKey(int row) {
+        own.moveToRow(rowGroupIndex, row);
+        return own.isAtKey(key);
+    }
+
+    /// Returns the first row whose key is not below that of `other`, or any row after `lastRow` if that is later.
+    private int findFirstRowFrom(KeyCursor other, int lastRow) {
+        other.copyKey(key);
+        return own.seekKeyThrough(key, lastRow) ? own.getRow() : lastRow + 1;
+    }
+}

@@ -1,0 +1,260 @@
+package io.cinder.storage.key;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.Lists;
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.id.TransactionId;
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.metadata.TransactionSet;
+import io.cinder.storage.segment.BatchEncoder;
+import io.cinder.storage.segment.ResolutionStamp;
+import io.cinder.storage.segment.ResolutionStamp.Kind;
+import io.cinder.storage.segment.RowMask;
+import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.SegmentMerger;
+import io.cinder.storage.segment.SegmentSelection;
+import io.cinder.storage.segment.SegmentSource;
+import io.cinder.storage.segment.VersionSet;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/// Compares views, with and without vectors and stamps, with a model that applies the changes in order.
+class KeyViewTest {
+    private static final int EPOCH = 0;
+
+    /// Keys whose encodings differ in length, share long prefixes, or contain zeros.
+    enum KeyShape {
+        INTEGER(List.of(DataType.BIGINT), id -> List.of(id % 7 == 0 ? -id * id * id : id)),
+        EXTREME(
+                List.of(DataType.BIGINT),
+                id -> List.of(id % 2 == 0 ? Long.MIN_VALUE + id / 2 : Long.MAX_VALUE - id / 2)),
+        STRING(
+                List.of(DataType.STRING),
+                id -> List.of("\0".repeat((int) (id % 3))
+                        + (id < 3 ? "" : "customer-" + id / 3)
+                        + "\0".repeat((int) (id / 3 % 2)))),
+        COMPOSITE(
+                List.of(DataType.STRING, DataType.BIGINT, DataType.ofDecimal(38, 0)),
+                id -> Arrays.asList(
+                        id % 4 == 0 ? null : "a".repeat((int) (id % 4 - 1) * 9),
+                        id / 4 % 5 == 0 ? null : (id / 4 % 5 - 2) * 256,
+                        BigDecimal.valueOf(id / 20 - 10).multiply(BigDecimal.valueOf(Long.MAX_VALUE / 3))));
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        final List<DataType> types;
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        final LongFunction<List<@Nullable Object>> createKey;
+
+        KeyShape(List<DataType> types, LongFunction<List<@Nullable Object>> createKey) {
+            this.types = types;
+            this.createKey = createKey;
+        }
+    }
+
+    private record Change(long keyId, @Nullable Long sequence, long value, boolean isDelete) {}
+
+    private final KeyMemory memory = KeyMemory.of(MemoryPool.createRoot("test", 1 << 30));
+    private final List<List<Change>> loads = new ArrayList<>();
+    private final List<TransactionId> revertedIds = new ArrayList<>();
+    private final List<KeySegment> segments = new ArrayList<>();
+    private long nextValue;
+
+    @ParameterizedTest
+    @EnumSource(KeyShape.class)
+    void returnsRowsOfModelThroughLoadsPassesMergesAndReverts(KeyShape shape) throws IOException {
+        for (int seed = 0; seed < 6; seed++) {
+            new KeyViewTest()
+                    .runSteps(shape, seed, /* stepCount= */ 40, /* keyCount= */ 20 << seed, /* maxRowCount= */ 300);
+        }
+    }
+
+    @Test
+    void resolvesKeysThatSpanRowGroups() throws IOException {
+        runSteps(KeyShape.INTEGER, 1, /* stepCount= */ 8, /* keyCount= */ 150_000, /* maxRowCount= */ 250_000);
+        assertTrue(segments.stream().anyMatch(segment -> segment.getSegment().getRowGroupCount() > 1));
+    }
+
+    private void runSteps(KeyShape shape, int seed, int stepCount, int keyCount, int maxRowCount) throws IOException {
+        var random = new SplittableRandom(seed);
+        boolean hasSequence = seed % 3 != 0;
+        TableSchema schema = createSchema(shape, hasSequence);
+        for (int step = 0; step < stepCount; step++) {
+            int choice = loads.size() < 2 ? -1 : random.nextInt(12);
+            switch (choice) {
+                case 0, 1, 2 -> runPass(random.nextInt(4) == 0 ? 1 : Integer.MAX_VALUE);
+                case 3, 4 -> mergeSegments(schema, random);
+                case 5 -> revertedIds.add(new TransactionId(1 + random.nextInt(loads.size())));
+                default ->
+                    addLoad(
+                            schema,
+                            shape,
+                            createChanges(random, keyCount, 1 + random.nextInt(maxRowCount), hasSequence));
+            }
+            String context = "seed=%d step=%d".formatted(seed, step);
+            checkView(loads.size(), revertedIds, context);
+            checkView(
+                    Math.max(1, loads.size() - random.nextInt(4)),
+                    revertedIds.subList(0, Math.max(0, revertedIds.size() - random.nextInt(2))),
+                    context);
+        }
+    }
+
+    private static TableSchema createSchema(KeyShape shape, boolean hasSequence) {
+        List<Column> columns = new ArrayList<>(List.of(
+                new Column(0, "value", DataType.BIGINT, false), new Column(1, "sequence", DataType.BIGINT, true)));
+        shape.types.forEach(type -> columns.add(new Column(columns.size(), "key" + columns.size(), type, true)));
+        List<Integer> keyIds = IntStream.range(2, columns.size()).boxed().toList();
+        return new TableSchema(0, columns, keyIds, keyIds, 1, null).toKeyTable(hasSequence ? 1 : null);
+    }
+
+    private List<Change> createChanges(SplittableRandom random, int keyCount, int rowCount, boolean hasSequence) {
+        List<Change> changes = new ArrayList<>();
+        for (int index = 0; index < rowCount; index++) {
+            Long sequence = switch (hasSequence ? random.nextInt(20) : 0) {
+                case 0, 1 -> null;
+                case 2 -> Long.MIN_VALUE;
+                default -> loads.size() + random.nextLong(-3, 4);
+            };
+            // Half of the changes of a large load have one key.
+            long keyId = rowCount > 100_000 && random.nextBoolean() ? 8 : random.nextInt(1 + random.nextInt(keyCount));
+            changes.add(new Change(keyId, sequence, nextValue++, random.nextInt(5) == 0));
+        }
+        return changes;
+    }
+
+    /// Its two segments can both have a key.
+    private void addLoad(TableSchema schema, KeyShape shape, List<Change> changes) {
+        loads.add(changes);
+        for (List<Change> part : Lists.partition(changes, Math.max(1, changes.size() * 3 / 4))) {
+            ColumnBatch batch = ColumnBatch.create(schema.getColumnTypes(), 0);
+            for (Change change : part) {
+                List<@Nullable Object> row = new ArrayList<>(Arrays.asList(change.value(), change.sequence()));
+                row.addAll(shape.createKey.apply(change.keyId()));
+                row.addAll(List.of(change.isDelete(), change.value() << 20));
+                batch.addRow(row);
+            }
+            ByteBuffer bytes =
+                    new BatchEncoder().encodeBatch(schema, batch).getFirst().bytes();
+            Segment segment =
+                    Segment.open(SegmentSource.of(bytes)).bindVersion(loads.size(), new TransactionId(loads.size()));
+            segments.add(new KeySegment(new SegmentSelection(segment, VersionSet.of(loads.size())), memory));
+        }
+    }
+
+    private KeyView createView(long version, List<TransactionId> reverts) {
+        return new KeyView(segments, version, TransactionSet.of(reverts), EPOCH);
+    }
+
+    /// A pass that ends early leaves its marks, as after a failed read.
+    private void runPass(int maxStepCount) {
+        var pass = new ResolutionPass(createView(loads.size(), revertedIds), segments);
+        for (int count = 1; !pass.runStep() && count < maxStepCount; count++) {
+            checkView(loads.size(), revertedIds, "during a pass");
+        }
+    }
+
+    private void mergeSegments(TableSchema schema, SplittableRandom random) throws IOException {
+        KeyView view = createView(loads.size(), revertedIds);
+        List<KeySegment> inputs = segments.stream()
+                .filter(segment -> !view.isHistory(segment) && random.nextInt(4) > 0)
+                .toList();
+        List<SegmentSelection> winners = new ArrayList<>();
+        List<SegmentSelection> losers = new ArrayList<>();
+        inputs.forEach(segment -> view.splitRows(segment, winners, losers));
+        segments.removeAll(inputs);
+        addMerge(schema, winners, view.createStamp(Kind.CURRENT, view.getVersion()));
+        addMerge(schema, losers, view.createStamp(Kind.HISTORY, view.getVersion()));
+    }
+
+    private void addMerge(TableSchema schema, List<SegmentSelection> inputs, ResolutionStamp stamp) throws IOException {
+        var output = new ByteArrayOutputStream();
+        if (new SegmentMerger()
+                        .mergeKeySegments(
+                                schema,
+                                inputs,
+                                stamp,
+                                bytes -> output.write(bytes.array(), bytes.arrayOffset(), bytes.remaining()))
+                > 0) {
+            Segment segment = Segment.open(SegmentSource.of(ByteBuffer.wrap(output.toByteArray())));
+            segment.verifyChecksums();
+            segments.add(new KeySegment(new SegmentSelection(segment, VersionSet.ALL), memory));
+        }
+    }
+
+    private void checkView(int version, List<TransactionId> reverts, String context) {
+        Map<Long, Change> latest = new HashMap<>();
+        Comparator<@Nullable Long> order = Comparator.nullsFirst(Comparator.naturalOrder());
+        for (int index = 0; index < version; index++) {
+            if (!reverts.contains(new TransactionId(index + 1))) {
+                loads.get(index)
+                        .forEach(change -> latest.merge(
+                                change.keyId(),
+                                change,
+                                (stored, added) ->
+                                        order.compare(added.sequence(), stored.sequence()) < 0 ? stored : added));
+            }
+        }
+        assertEquals(
+                latest.values().stream()
+                        .filter(change -> !change.isDelete())
+                        .map(Change::value)
+                        .sorted()
+                        .toList(),
+                readValues(createView(version, reverts)),
+                "%s version=%d reverts=%s".formatted(context, version, reverts));
+    }
+
+    private static List<Long> readValues(KeyView view) {
+        List<Long> result = new ArrayList<>();
+        for (SegmentSelection selection : view.selectWinners(/* includesTombstones= */ false)) {
+            Segment segment = selection.segment();
+            for (int index = 0; index < segment.getRowGroupCount(); index++) {
+                long[] values = readLongs(segment, index, new Column(0, "value", DataType.BIGINT, false));
+                long[] versions = readLongs(segment, index, Segment.VERSION_COLUMN);
+                RowMask.RowGroupMask mask =
+                        Objects.requireNonNull(selection.mask()).openRowGroup(index);
+                // As in a scan, batches end anywhere and lack the rows of other versions.
+                for (int start = 0; start < segment.getRowCount(index); start += 1_000) {
+                    int firstRow = start;
+                    int[] offsets = IntStream.range(0, Math.min(1_000, segment.getRowCount(index) - start))
+                            .filter(offset -> selection.versions().contains(versions[firstRow + offset]))
+                            .toArray();
+                    Arrays.stream(offsets, 0, mask.selectRows(start, offsets, offsets.length))
+                            .forEach(offset -> result.add(values[firstRow + offset]));
+                }
+            }
+        }
+        Collections.sort(result);
+        return result;
+    }
+
+    private static long[] readLongs(Segment segment, int rowGroupIndex, Column column) {
+        var vector = new LongVector(column.type(), 0);
+        segment.readChunk(rowGroupIndex, column).decodeRows(0, segment.getRowCount(rowGroupIndex), vector);
+        return vector.getValues();
+    }
+}
