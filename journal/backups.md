@@ -47,3 +47,18 @@ One run each, on three local nodes of an overloaded 8-core machine, to a local d
 | First backup | 7.2 s | 2.3 s; 5.2 s of node CPU time |
 | Next backup, after 1% more rows | 1.7 s | 0.7 s; 2.4 MB copied |
 | Restore, three replicas | 1.8 s | 2.8 s; 3.7 s of node CPU time |
+
+## Dropping one snapshot
+
+Erasing a customer needs the old backups gone, and snapshots share files. Deleting unreferenced files races with a backup, which may run
+in another cluster, and with a paused earlier drop.
+
+| Option | Problem |
+|---|---|
+| A lock in the coordinators | Other clusters write to the same location |
+| A lock file with an expiry | The promise would depend on a clock |
+| Deleting only files of the dropped snapshot | A running backup reuses them, and the files of cancelled backups keep erased rows |
+| **Numbered drops, which void overlapping backups** | An interrupted drop refuses backups until it is repeated |
+
+File names are hashes of their contents, so a paused drop could delete a file that a later backup has written again. Files therefore
+include the number of drops. `SnapshotDropperTest` pauses a drop at both steps. A drop's time with 100,000 tablets was not measured.

@@ -99,7 +99,10 @@ abstract class CopyDriver extends JobDriver {
     }
 
     private void runTask(int taskIndex, Assignment assignment) {
-        var task = new FileTask.CopyFiles(job.getDefinition().repository(), assignment.task());
+        var task = new FileTask.CopyFiles(
+                job.getDefinition().repository(),
+                assignment.task(),
+                job.getDefinition().spec().dropCount());
         trackTask(
                 taskIndex,
                 assignment.node(),

@@ -115,7 +115,8 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
                                                     .sum()
                                             / 8;
                             if (weight >= (hasMorePages ? LABELS_PER_FILE : 1)) {
-                                paths.add(files.addRecord("labels", LabelFile.CODEC, new LabelFile(labels)));
+                                paths.add(files.addRecord(
+                                        "labels", LabelFile.CODEC, new LabelFile(labels, files.dropCount())));
                                 labels.clear();
                             }
                             return hasMorePages;

@@ -27,7 +27,8 @@ public record BackupTasks(
                         () -> RepositoryFiles.open(
                                 properties -> sources.openSource(properties).bindToTask(activity),
                                 request.repository()))
-                .thenCompose(files -> new BackupAttempt(this, files, activity::checkCancelled)
+                .thenCompose(files -> new BackupAttempt(
+                                this, files.withDropCount(request.dropCount()), activity::checkCancelled)
                         .runTask(request.task())
                         .whenComplete((_, _) -> files.close()));
     }

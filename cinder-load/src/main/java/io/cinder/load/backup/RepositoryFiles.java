@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// The files of a [Repository], format version 1. Every call blocks.
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 ///     labels/HASH                 a [LabelFile]
 ///     tablets/ID/HASH             a [TabletIndex] or a [DataFile]
 ///     tablets/ID/latest-CLUSTER   a copy of the tablet's newest index, from which the next backup continues
+///     drops/{started,finished}-N  the [DropLog]
 ///
 ///     File := "CBAK" formatVersion:int32 record checksum:int32
 ///
@@ -38,8 +40,9 @@ import org.jspecify.annotations.Nullable;
 /// A missing or altered file causes `MALFORMED_INPUT`, and a failure that may pass `SOURCE_UNAVAILABLE`.
 ///
 /// @param repository what `location` must hold; null while a repository is being created
+/// @param dropCount for a backup, the drops that had finished at its start
 public record RepositoryFiles(
-        FileSource source, String location, @Nullable Repository repository) implements AutoCloseable {
+        FileSource source, String location, @Nullable Repository repository, long dropCount) implements AutoCloseable {
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final int HASH_LENGTH = 32;
@@ -52,22 +55,29 @@ public record RepositoryFiles(
 
     private record Identity(UUID id) {}
 
-    record LabelFile(List<BackupLabel> labels) {
+    /// @param dropCount gives the file a name that no earlier drop can delete
+    record LabelFile(List<BackupLabel> labels, long dropCount) {
         static final RecordCodec<LabelFile> CODEC = RecordCodec.of(LabelFile.class);
     }
 
     /// @param segments merged segments without removed rows
-    record DataFile(List<ByteBuffer> segments) {
+    /// @param dropCount as in [LabelFile]
+    record DataFile(List<ByteBuffer> segments, long dropCount) {
         static final RecordCodec<DataFile> CODEC = RecordCodec.of(DataFile.class);
     }
 
     public RepositoryFiles(FileSource source, String location) {
-        this(source, location, null);
+        this(source, location, null, 0);
+    }
+
+    RepositoryFiles withDropCount(long newDropCount) {
+        return new RepositoryFiles(source, location, repository, newDropCount);
     }
 
     /// Fails unless this node sees the same directory as the node that created `repository`.
     public static RepositoryFiles open(FileSource.Factory sources, Repository repository) {
-        var files = new RepositoryFiles(sources.openSource(repository.properties()), repository.location(), repository);
+        var files =
+                new RepositoryFiles(sources.openSource(repository.properties()), repository.location(), repository, 0);
         try {
             files.checkId();
             return files;
@@ -98,10 +108,50 @@ public record RepositoryFiles(
 
     /// Never replaces the manifest of another backup.
     void writeManifest(String snapshotName, SnapshotManifest manifest) {
+        checkNoDrop(snapshotName, manifest);
         SnapshotManifest stored = writeRecordIfAbsent(getManifestPath(snapshotName), MANIFEST_CODEC, manifest);
         checkStored(getManifestPath(snapshotName));
         if (!stored.position().equals(manifest.position())) {
             throw createNameConflict(snapshotName);
+        }
+        checkNoDrop(snapshotName, manifest);
+    }
+
+    /// A drop that has started since the backup may have deleted its files, so its manifest must not remain.
+    private void checkNoDrop(String snapshotName, SnapshotManifest manifest) {
+        if (new DropLog(this).readStartedCount() == dropCount) {
+            return;
+        }
+        if (findManifest(snapshotName)
+                .filter(stored -> stored.position().equals(manifest.position()))
+                .isPresent()) {
+            deleteManifest(snapshotName);
+        }
+        throw new CinderException(
+                ErrorCode.QUERY_CANCELLED, "A DROP SNAPSHOT has run in '%s' during the backup".formatted(location));
+    }
+
+    void deleteManifest(String snapshotName) {
+        deleteFile(getManifestPath(snapshotName));
+    }
+
+    void deleteFile(String path) {
+        try {
+            source.deleteFile(getUri(path));
+        } catch (IOException failure) {
+            throw createAccessError(path, failure);
+        }
+    }
+
+    /// Visits the paths that match `pattern`, without holding them in memory.
+    void visitPaths(String pattern, Consumer<String> visitor) {
+        try {
+            source.visitFiles(getUri(pattern), file -> {
+                visitor.accept(file.uri().substring(location.length() + 1));
+                return true;
+            });
+        } catch (IOException failure) {
+            throw createAccessError(pattern, failure);
         }
     }
 
@@ -156,7 +206,7 @@ public record RepositoryFiles(
     }
 
     /// Returns the record that `path` holds afterwards. The first read protects stores that ignore the condition.
-    private <T> T writeRecordIfAbsent(String path, RecordCodec<T> codec, T value) {
+    <T> T writeRecordIfAbsent(String path, RecordCodec<T> codec, T value) {
         return findRecord(path, codec).orElseGet(() -> {
             try {
                 source.writeFileIfAbsent(getUri(path), encodeFile(codec.encode(value)));

@@ -215,7 +215,8 @@ final class TabletExporter {
 
     private void flushSegments() {
         if (!bufferedSegments.isEmpty()) {
-            writtenPaths.add(files.addRecord(getDirectory(task), DataFile.CODEC, new DataFile(bufferedSegments)));
+            writtenPaths.add(files.addRecord(
+                    getDirectory(task), DataFile.CODEC, new DataFile(bufferedSegments, files.dropCount())));
             bufferedSegments.clear();
         }
     }

@@ -73,6 +73,14 @@ record CancellableFileSource(FileSource source, TaskActivity activity, boolean u
     }
 
     @Override
+    public void deleteFile(String uri) throws IOException {
+        runCall(() -> {
+            source.deleteFile(uri);
+            return uri;
+        });
+    }
+
+    @Override
     public void close() {
         source.close();
     }

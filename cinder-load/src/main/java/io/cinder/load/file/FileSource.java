@@ -78,6 +78,9 @@ public interface FileSource extends AutoCloseable {
     /// Like [#writeFile], but has no effect if the file exists when the write would take effect.
     void writeFileIfAbsent(String uri, byte[] contents) throws IOException;
 
+    /// Deletes a file durably, if it exists.
+    void deleteFile(String uri) throws IOException;
+
     @Override
     default void close() {}
 }

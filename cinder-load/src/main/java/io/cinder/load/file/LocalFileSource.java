@@ -158,6 +158,15 @@ final class LocalFileSource implements FileSource {
         DurableFiles.writePrivateFileIfAbsent(prepareOutputPath(uri), contents);
     }
 
+    @Override
+    public void deleteFile(String uri) throws IOException {
+        Path path = parsePath(uri);
+        Path directory = requireNonNull(path.getParent());
+        resolveLinks(directory, uri);
+        Files.deleteIfExists(path);
+        DurableFiles.syncPath(directory);
+    }
+
     private Path prepareOutputPath(String uri) throws IOException {
         Path path = parsePath(uri);
         Path ancestor = path;

@@ -211,6 +211,17 @@ final class S3FileSource implements FileSource {
         putObject(uri, contents, /* isConditional= */ true);
     }
 
+    @Override
+    public void deleteFile(String uri) throws IOException {
+        Location location = Location.parse(uri);
+        try {
+            client.deleteObject(request -> request.bucket(location.bucket()).key(location.key()));
+        } catch (SdkException | UncheckedIOException failure) {
+            checkTransient(failure, "delete", uri);
+            throw new SourceOutageException(failure);
+        }
+    }
+
     private void putObject(String uri, byte[] contents, boolean isConditional) throws IOException {
         Location location = Location.parse(uri);
         // All stores verify this header, but not all know the SDK's newer checksums.

@@ -41,6 +41,11 @@ final class InterceptingFileSource implements FileSource {
         interceptWrite(() -> delegate.writeFileIfAbsent(uri, contents));
     }
 
+    @Override
+    public void deleteFile(String uri) throws IOException {
+        delegate.deleteFile(uri);
+    }
+
     private void interceptWrite(Action write) throws IOException {
         beforeWrite.run();
         write.run();

@@ -118,14 +118,14 @@ class RepositoryFilesTest {
             Files.move(directory.resolve("volume"), directory.resolve("import"));
         };
 
-        assertThatThrownBy(() -> files.addRecord("tablets/1", DataFile.CODEC, new DataFile(List.of())))
+        assertThatThrownBy(() -> files.addRecord("tablets/1", DataFile.CODEC, new DataFile(List.of(), 0)))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.SOURCE_UNAVAILABLE);
     }
 
     @Test
     void reportsNoDamageWhileRepositoryIsUnmounted() throws IOException {
         RepositoryFiles files = createRepository(openFiles("nightly").source());
-        String path = files.addRecord("tablets/1", DataFile.CODEC, new DataFile(List.of()));
+        String path = files.addRecord("tablets/1", DataFile.CODEC, new DataFile(List.of(), 0));
         unmountRepository();
 
         assertThatThrownBy(() -> files.readRecord(path, DataFile.CODEC))

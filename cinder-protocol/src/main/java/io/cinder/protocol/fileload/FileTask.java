@@ -66,7 +66,7 @@ public sealed interface FileTask {
 
     /// Copies to or from a repository.
     @TypeId(3)
-    record CopyFiles(Repository repository, BackupTask task) implements FileTask {}
+    record CopyFiles(Repository repository, BackupTask task, long dropCount) implements FileTask {}
 
     /// @param merged the result of another replica, which is cheaper to copy than the staged segments are to merge
     /// @param bucketCount that of the partition, which may be below the job's; 0 from release 0.1.0

@@ -40,6 +40,9 @@ public enum Feature {
     /// Connections of the traffic class `QUERY`, and the messages `ScanRequest.GetBacklog` and `GetPushSpeed`.
     QUERY_ADMISSION(FeatureLevel.LEVEL_4, "Query admission"),
 
+    /// A repository's `drops/`, and `dropCount` in backup jobs, their tasks and their files.
+    SNAPSHOT_DROPS(FeatureLevel.LEVEL_4, "DROP SNAPSHOT, or a backup into a repository that has had one,"),
+
     /// Writes that belong to the transaction of a SQL session: `GetClosedTransactions` and `CommitWithDeletes`.
     SQL_TRANSACTIONS(FeatureLevel.LEVEL_4, "A write in a SQL transaction"),
 

@@ -1,10 +1,13 @@
 package io.cinder.server.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.load.backup.RepositoryFiles;
+import io.cinder.load.backup.SnapshotDropper;
 import io.cinder.load.file.FileSource;
 import io.cinder.protocol.backup.BackupJobStatus;
 import io.cinder.protocol.backup.CancelBackupJob;
@@ -13,6 +16,7 @@ import io.cinder.protocol.backup.DropRepository;
 import io.cinder.protocol.backup.ListBackupJobs;
 import io.cinder.protocol.backup.ListRepositories;
 import io.cinder.protocol.backup.Repository;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.server.security.PropertyCipher;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementExecutor;
@@ -58,6 +62,8 @@ public record BackupExecutor(FileSource.Factory sources, PropertyCipher cipher)
                         restore.repositoryName(),
                         context,
                         files -> new JobSubmitter(context, files).submitRestore(restore));
+            case BackupStatement.DropSnapshot drop ->
+                callWithFiles(drop.repositoryName(), context, files -> dropSnapshot(drop, files, context));
             case BackupStatement.ShowSnapshots show ->
                 callWithFiles(
                         show.repositoryName(),
@@ -105,6 +111,30 @@ public record BackupExecutor(FileSource.Factory sources, PropertyCipher cipher)
                     new Repository(statement.name(), location, properties, id, statement.isReadOnly())));
         }
         return StatementResult.DONE;
+    }
+
+    private static StatementResult dropSnapshot(
+            BackupStatement.DropSnapshot statement, RepositoryFiles files, StatementContext context) {
+        context.checkWritable();
+        Feature.SNAPSHOT_DROPS.checkEnabled(context.readCatalog().featureLevel());
+        if (requireNonNull(files.repository()).isReadOnly()) {
+            throw new CinderException(
+                    ErrorCode.INVALID_ARGUMENT, "Repository '%s' is read-only".formatted(statement.repositoryName()));
+        }
+        for (BackupJobStatus job : context.callCoordinator(new ListBackupJobs()).jobs()) {
+            if (job.state() == BackupJobStatus.State.RUNNING
+                    && job.location().equals(files.location())
+                    && (job.kind() == BackupJobStatus.Kind.BACKUP
+                            || job.spec().snapshotName().equals(statement.name()))) {
+                throw new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "jobId=%d is using the repository; wait for it, or cancel it".formatted(job.id()));
+            }
+        }
+        context.beginChange();
+        long fileCount = new SnapshotDropper(files, context::checkNotCancelled)
+                .dropSnapshot(statement.name(), statement.ifExists());
+        return new StatementResult.Done(0, "deletedFileCount=" + fileCount);
     }
 
     private StatementResult callWithFiles(

@@ -6,12 +6,14 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
+import io.cinder.load.backup.DropLog;
 import io.cinder.load.backup.RepositoryFiles;
 import io.cinder.protocol.backup.BackupJobSpec;
 import io.cinder.protocol.backup.SnapshotManifest;
 import io.cinder.protocol.backup.SubmitBackup;
 import io.cinder.protocol.backup.SubmitRestore;
 import io.cinder.protocol.ddl.StagingTable;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.server.sql.DdlExecutor;
@@ -50,9 +52,13 @@ record JobSubmitter(StatementContext context, RepositoryFiles files) {
                                 && StagingTable.findTimeout(table.getName()).isEmpty())
                 : statement.tableNames().stream().map(name -> catalog.getTable(spec.databaseName(), name));
         files.checkSnapshotAbsent(spec.snapshotName());
+        long dropCount = new DropLog(files).readFinishedCount();
+        if (dropCount > 0) {
+            Feature.SNAPSHOT_DROPS.checkEnabled(catalog.featureLevel());
+        }
         context.callCoordinator(new SubmitBackup(
                 UUID.randomUUID(),
-                spec,
+                spec.withDropCount(dropCount),
                 tables.map(TableDescriptor::id).distinct().toList()));
         if (statement.tableNames().isEmpty()
                 && catalog.views().stream().anyMatch(view -> view.databaseId().equals(databaseId))) {

@@ -68,6 +68,11 @@ public final class SimulatedFileStore implements FileSource {
         writeFile(uri, contentsByUri.getOrDefault(uri, contents));
     }
 
+    @Override
+    public void deleteFile(String uri) {
+        contentsByUri.remove(uri);
+    }
+
     /// A pattern is a prefix, with an optional final `*`.
     @Override
     public void visitFiles(String pattern, Predicate<SourceFile> visitor) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 ///     BACKUP SNAPSHOT [database.]name TO repository [ON (table, ...)] [PROPERTIES (...)]
 ///     RESTORE SNAPSHOT [database.]name FROM repository [ON (table [AS name], ...)] [{REPLACE | KEEP} LABELS]
 ///         [PROPERTIES (...)]
+///     DROP SNAPSHOT [IF EXISTS] name ON repository
 ///     SHOW SNAPSHOT ON repository [WHERE ...]
 ///     SHOW {BACKUP | RESTORE} [FROM database] [WHERE ...]
 ///     CANCEL {BACKUP | RESTORE} [FROM database]
@@ -41,6 +42,8 @@ public sealed interface BackupStatement {
             implements BackupStatement {}
 
     record RestoredTable(String name, String newName) {}
+
+    record DropSnapshot(boolean ifExists, String name, String repositoryName) implements BackupStatement {}
 
     record ShowSnapshots(String repositoryName, RowFilter filter) implements BackupStatement {}
 
@@ -71,6 +74,11 @@ public sealed interface BackupStatement {
                     parseTables(tokens, () -> parseRestoredTable(tokens)),
                     LabelClause.parseClause(tokens, List.of()),
                     parseProperties(tokens));
+        } else if (tokens.accept("DROP SNAPSHOT")) {
+            boolean ifExists = tokens.accept("IF EXISTS");
+            String name = tokens.parseIdentifier();
+            tokens.expect("ON");
+            statement = new DropSnapshot(ifExists, name, tokens.parseIdentifier());
         } else if (tokens.accept("SHOW SNAPSHOT")) {
             tokens.expect("ON");
             statement = new ShowSnapshots(tokens.parseIdentifier(), RowFilter.parse(tokens));

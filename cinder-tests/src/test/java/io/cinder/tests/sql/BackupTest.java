@@ -1,5 +1,6 @@
 package io.cinder.tests.sql;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -82,6 +83,10 @@ class BackupTest {
                     .isTrue();
             assertThatThrownBy(() -> target.runBackupJob(restored, "BACKUP SNAPSHOT other TO remote"))
                     .hasMessageContaining("read-only");
+            assertThatThrownBy(() -> target.getClient().executeStatement(null, "DROP SNAPSHOT monday ON remote"))
+                    .hasMessageContaining("read-only");
+            assertThat(executeSql("DROP SNAPSHOT monday ON remote")).contains("deletedFileCount");
+            assertThat(listDataFiles(directory.resolve("bucket/nightly"))).isEmpty();
             assertThat(cluster.findFilesContaining(S3Server.SECRET_KEY)).isEmpty();
         }
     }
@@ -110,6 +115,29 @@ class BackupTest {
         assertThat(readIds("earlier")).containsExactly("1", "2", "3", "4");
         assertThat(executeSql("REVERT LOAD WHERE LABEL LIKE 'batch-%'")).contains("could miss some");
         assertThat(executeSql("SELECT * FROM information_schema.loads")).contains("\"rows\"");
+    }
+
+    @Test
+    void dropsSnapshotWithItsDeletedRowsAndKeepsSharedFiles() throws IOException {
+        executeSql("CREATE TABLE customers (email STRING)");
+        executeSql("INSERT INTO customers VALUES ('erased@example.com'), ('kept@example.com')");
+        pushRow(cluster, database, 1);
+        runJob("BACKUP SNAPSHOT first TO " + database);
+        executeSql("DELETE FROM customers WHERE email = 'erased@example.com'");
+        pushRow(cluster, database, 2);
+        runJob("BACKUP SNAPSHOT second TO " + database);
+        assertThat(readDataFiles()).contains("erased@");
+
+        assertThat(executeSql("DROP SNAPSHOT first ON " + database)).contains("deletedFileCount");
+
+        assertThat(readDataFiles()).contains("kept@").doesNotContain("erased@");
+        assertThat(executeSql("DROP SNAPSHOT first ON " + database)).contains("has no snapshot");
+        assertThat(executeSql("DROP SNAPSHOT IF EXISTS first ON " + database)).contains("deletedFileCount=0");
+        assertThat(runJob("BACKUP SNAPSHOT third TO " + database)).containsEntry("CopiedBytes", "0");
+        executeSql("DROP DATABASE " + database);
+        assertThat(runJob("RESTORE SNAPSHOT second FROM " + database)).containsEntry("Status", "OK");
+        assertThat(readIds("sales")).containsExactly("1", "2");
+        assertThat(pushRow(cluster, database, 1).path("Status").asText()).isEqualTo("Label Already Exists");
     }
 
     @Test
@@ -228,6 +256,21 @@ class BackupTest {
                         .contains("ACCESS_DENIED");
             }
         }
+    }
+
+    private static List<Path> listDataFiles(Path repository) throws IOException {
+        try (Stream<Path> paths = Files.walk(repository)) {
+            return paths.filter(path -> path.getFileName().toString().matches("[0-9a-f]{32}"))
+                    .toList();
+        }
+    }
+
+    private String readDataFiles() throws IOException {
+        var text = new StringBuilder();
+        for (Path path : listDataFiles(directory)) {
+            text.append(Files.readString(path, ISO_8859_1));
+        }
+        return text.toString();
     }
 
     private static void invertMiddleByte(Path file) throws IOException {
