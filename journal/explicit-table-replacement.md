@@ -1,7 +1,7 @@
 # A restored copy replaces a table only on request (WRONG-51, PROMISE-17)
 
 **Problem.** After a restored copy took a table's name, a repeated commit could be confirmed although the copy lacked its rows. Release 0.3.0
-inferred replacements from renames. [Its journal](wrong-51-commit-of-replaced-table.md) lists seven open sequences, and shows that a rollback and a
+inferred replacements from renames. [Its journal](bugs/wrong-51-commit-of-replaced-table.md) lists seven open sequences, and shows that a rollback and a
 rotation can send identical statements.
 
 **Design.** The statement says `REPLACE LABELS` or `KEEP LABELS`, and is refused without either. `TableSuccessions` stores the answer by table ID, so

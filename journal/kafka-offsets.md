@@ -44,7 +44,7 @@ request timeout ended no task, and the new records before the old position were 
 | Option | Result |
 |---|---|
 | Fetch the previous batch's last record again after each batch | Not built. It misses a truncation to an offset within the batch, and adds a fetch to every batch. |
-| Compare after every new connection, and discard the poll that made it | **Built.** Reusing an epoch takes a restart, which ends all connections. The client reports them only in its metric `connection-creation-total`. It costs nothing while connections last. It was [later narrowed](promise-8-slow-kafka-link.md) to the partitions of that connection. |
+| Compare after every new connection, and discard the poll that made it | **Built.** Reusing an epoch takes a restart, which ends all connections. The client reports them only in its metric `connection-creation-total`. It costs nothing while connections last. It was [later narrowed](bugs/promise-8-slow-kafka-link.md) to the partitions of that connection. |
 
 The same change closed two smaller holes. A missing record was always blamed on compaction, and a log that was too short
 at the check could grow past the position before the next fetch.

@@ -21,8 +21,8 @@ Content cannot distinguish a renamed file from a second file with equal rows, so
 An empty commit, labelled by path and prefix, records the difference. It precedes the rows: in the other order, a command
 that was killed during its push would fail when run again. A second empty commit, labelled by the path alone, reveals an
 edit of the first lines. It follows the rows: in the other order, a file that failed could not be corrected.
-From feature level 3, it [commits with the rows](wrong-49-interrupted-load-without-markers.md).
+From feature level 3, it [commits with the rows](bugs/wrong-49-interrupted-load-without-markers.md).
 
 ## What remains
 
-See [WRONG-12](wrong-12-edited-copies.md).
+See [WRONG-12](bugs/wrong-12-edited-copies.md).

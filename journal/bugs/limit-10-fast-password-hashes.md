@@ -9,7 +9,7 @@ is random to anyone without `SHA1(SHA1(password))`, so the check has to derive t
 attacker derives it once for all guesses. The fast path of `caching_sha2_password` is the same with SHA-256.
 
 Only a login that delivers the password avoids this. Without TLS, that needs an RSA exchange which the JDBC drivers refuse by
-default, and clients that know only `mysql_native_password` could not log in at all; see [authentication](authentication.md).
+default, and clients that know only `mysql_native_password` could not log in at all; see [authentication](../authentication.md).
 
 The mask already separates the two secrets, and whoever knows the cluster secret controls the cluster. What remains at risk is a
 guessable password that is used elsewhere too. Long random passwords avoid it. `known_secrets.py fast_password_hash` shows the limit.

@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| `COUNT(*)` of 2,000 columns failed | Calcite kept all columns if none was used | `ColumnPruner` of the [own planner](own-planner.md) |
+| `COUNT(*)` of 2,000 columns failed | Calcite kept all columns if none was used | `ColumnPruner` of the [own planner](../own-planner.md) |
 | `UNION ALL` of 12 months failed | All scans started at once, and each buffered rows | An input starts when it is read |
 | `NOT IN` of 3,000 constants failed | Each condition was charged a result vector | Conditions share one, and `NOT IN` is a binary search |
 | A frame up to `UNBOUNDED FOLLOWING` timed out for 60,000 rows | Each frame was added anew | `WindowFrame` keeps the aggregates of suffixes |

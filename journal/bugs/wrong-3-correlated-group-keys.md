@@ -6,7 +6,7 @@
 
 **Cause.** Calcite mapped only the first key from the input of the aggregate to its result.
 
-**Fix.** The project's [own planner](own-planner.md). `Grouping` replaces each key at any depth of subqueries. An
+**Fix.** The project's [own planner](../own-planner.md). `Grouping` replaces each key at any depth of subqueries. An
 aggregate of only outer columns is computed by the outer query, which was the rest of WRONG-22.
 
 **Test.** `QueryPlanningTest.readsGroupsOfOuterQuery`.

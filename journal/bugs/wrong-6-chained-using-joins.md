@@ -6,7 +6,7 @@
 
 **Cause.** Calcite compared the first column of that name, not the merged one.
 
-**Fix.** The project's [own planner](own-planner.md). `FromBinder` gives each join one merged column, which every
+**Fix.** The project's [own planner](../own-planner.md). `FromBinder` gives each join one merged column, which every
 clause can name.
 
 **Test.** `QueryPlanningTest.mergesColumnsOfUsing`.

@@ -7,7 +7,7 @@ correlated subquery.
 
 **Cause.** Calcite merged the select list into the projection below it, and put the result on the unmerged input.
 
-**Fix.** The project's [own planner](own-planner.md). Columns have IDs instead of positions, so no expression can be
+**Fix.** The project's [own planner](../own-planner.md). Columns have IDs instead of positions, so no expression can be
 applied to another input.
 
 **Test.** `QueryPlanningTest.appliesProjectionBelowCorrelatedSubqueryOnce`.

@@ -7,7 +7,7 @@ amount - discount` subtracted twice.
 
 **Cause.** Calcite removes the sort of a subquery, and expands aliases anywhere in a key.
 
-**Fix.** The project's [own planner](own-planner.md). A `BoundQuery` carries its order to the `LIMIT`, window or
+**Fix.** The project's [own planner](../own-planner.md). A `BoundQuery` carries its order to the `LIMIT`, window or
 client that reads it. Within an expression a name is the column, as in MySQL, unless grouping makes that invalid.
 
 **Test.** `QueryPlanningTest.ordersRows`.

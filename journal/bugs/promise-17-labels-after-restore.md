@@ -22,4 +22,4 @@
 
 **Remains.** An independent test, run by a model, restored a table together with a copy that had one of its former names. The backup
 records that copy as the successor of the table's commits, so a commit that names the table is refused
-(`restored_copy_swaps.py check_copy_under_former_name`). Feature level 4 fixes it with [an explicit clause](explicit-table-replacement.md).
+(`restored_copy_swaps.py check_copy_under_former_name`). Feature level 4 fixes it with [an explicit clause](../explicit-table-replacement.md).

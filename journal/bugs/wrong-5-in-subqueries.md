@@ -7,7 +7,7 @@
 
 **Cause.** The subquery was deduplicated before its values were converted. Calcite treated NULL as TRUE anywhere below `NOT`.
 
-**Fix.** The project's [own planner](own-planner.md). A subquery is grouped by a `ComparisonKey`, which has the type of
+**Fix.** The project's [own planner](../own-planner.md). A subquery is grouped by a `ComparisonKey`, which has the type of
 the comparison. `IN` has three values except directly below the `AND` and `OR` of a condition.
 
 **Test.** `QueryPlanningTest.testsMembershipOnceForEachRow`.

@@ -6,7 +6,7 @@
 
 **Cause.** A Calcite rule moved a condition without columns below the level that has no keys.
 
-**Fix.** The project's [own planner](own-planner.md). `FilterPushdown` passes only aggregates that have keys and no
+**Fix.** The project's [own planner](../own-planner.md). `FilterPushdown` passes only aggregates that have keys and no
 `ROLLUP`.
 
 **Test.** `QueryPlanningTest.filtersTotalRow`.

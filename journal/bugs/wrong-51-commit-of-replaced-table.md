@@ -34,4 +34,4 @@
   has not taken its original's name, each rename visits all tables.
 - **Test.** `RestoredCommitTest`.
 
-Feature level 4 closes the open cases with [an explicit clause](explicit-table-replacement.md).
+Feature level 4 closes the open cases with [an explicit clause](../explicit-table-replacement.md).

@@ -1,6 +1,6 @@
 # WRONG-38: regressions of the project's own planner
 
-An independent test of queries, run by a model, compared [the new planner](own-planner.md) with 0.2.0. No release had these
+An independent test of queries, run by a model, compared [the new planner](../own-planner.md) with 0.2.0. No release had these
 bugs. The comparison with other engines missed them: its tables are tiny, and it checks rows, not column types.
 
 | Symptom | Cause | Fix |

@@ -7,7 +7,7 @@
 **Cause.** The parser built a tree as deep as the chain. Calcite converts it by reflection, and wrapped the
 `StackOverflowError` at each level in an exception that quotes the subexpression.
 
-**Fix.** Chains of `AND` and `OR` are balanced trees, so they succeed. The [own planner](own-planner.md)
+**Fix.** Chains of `AND` and `OR` are balanced trees, so they succeed. The [own planner](../own-planner.md)
 wraps no failure. A stack overflow in any phase of planning is `LIMIT_EXCEEDED`. An expression too deep for a
 scan request, which replicas refused as `CORRUPT_DATA`, runs on the node that received the query. `Pushdown` and
 `JoinDistributor` now ask `Gather.canEvaluate` for every expression that they move.

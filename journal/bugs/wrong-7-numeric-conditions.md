@@ -7,7 +7,7 @@
 **Cause.** Calcite assumes that the operands of logical operators are BOOLEAN, and simplifies `x IS TRUE` and `TRUE = x`
 to `x`. The parser converted numbers only in conditions, and `IF` and `COALESCE` were declared BOOLEAN by their last argument.
 
-**Fix.** The project's [own planner](own-planner.md) makes no rewrite that depends on a type, and `ExpressionBinder` converts
+**Fix.** The project's [own planner](../own-planner.md) makes no rewrite that depends on a type, and `ExpressionBinder` converts
 the operands of logical operators.
 
 **Failed attempt.** Hiding numbers and BOOLEANs from Calcite behind opaque calls. An independent test of the fix, run by a

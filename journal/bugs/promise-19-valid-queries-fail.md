@@ -7,7 +7,7 @@ Others were refused, or raised an error for a row that did not need the value.
 
 **Cause.** Calcite's conversion, simplification and decorrelation. `MembershipEvaluator` stored the 2 in a BOOLEAN vector.
 
-**Fix.** The project's [own planner](own-planner.md). It leaves `CASE` as it is, and checks the row count of a scalar
+**Fix.** The project's [own planner](../own-planner.md). It leaves `CASE` as it is, and checks the row count of a scalar
 subquery in the outer expression. A list of BOOLEANs is evaluated as a plain `OR`.
 
 **Test.** `QueryPlanningTest.answersDocumentedSyntax` and `raisesNoErrorForRowThatNeedsNoValue`.

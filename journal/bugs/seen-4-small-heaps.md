@@ -1,6 +1,6 @@
 # SEEN-4: nodes of 96 and 128 MiB ran out of heap
 
-**Found by** the runs in [Scale](scale.md). It was reproduced twice.
+**Found by** the runs in [Scale](../scale.md). It was reproduced twice.
 
 All runs had `--small-footprint` and at most 8 cores, which other work shared.
 
