@@ -82,6 +82,7 @@ import io.cinder.sql.statement.ShowTransactionStatement;
 import io.cinder.sql.statement.UserParser;
 import io.cinder.sql.statement.ViewStatement;
 import io.cinder.storage.NodeRegistration;
+import io.cinder.storage.StorageService;
 import io.cinder.storage.store.StorageDevice;
 import java.io.IOException;
 import java.time.Duration;
@@ -108,6 +109,7 @@ public final class NodeServer {
     private final LargeRecordBudget largeRecordBudget;
     private final FileSource.Factory fileSources;
     private final PushService pushes;
+    private final StorageService storage;
     private final DistributedQueryEngine engine;
 
     private NodeServer(ServerProcess process, NodeOptions options) throws IOException {
@@ -133,7 +135,8 @@ public final class NodeServer {
         loader = services.loader();
         pushes = services.pushes();
         engine = services.engine();
-        process.callOnStop(services.storage()::stop);
+        storage = services.storage();
+        process.callOnStop(storage::stop);
     }
 
     /// Blocks until a signal has stopped the process. Running HTTP requests first get time to finish.
@@ -273,6 +276,7 @@ public final class NodeServer {
         new DerivedLabelRoutes(loader).registerRoutes(router);
         new SqlRoutes(statements, process.createOnEventLoop(() -> new RequestTokens(node, options.name)))
                 .registerRoutes(router);
+        new StorageRoutes(process.environment.scheduler(), storage).registerRoutes(router);
         new StatusRoutes(process, this::findUnavailableReason).registerRoutes(router);
     }
 

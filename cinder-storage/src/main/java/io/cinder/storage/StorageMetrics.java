@@ -52,6 +52,10 @@ final class StorageMetrics {
                 "Replicas with a gap, or a compaction running or due",
                 StorageStatistics::unsettledReplicaCount);
         registerGauge("segments", "Segments of all replicas", StorageStatistics::segmentCount);
+        registerGauge(
+                "deferred_segments",
+                "Segments of large loads whose merge is deferred",
+                StorageStatistics::deferredSegmentCount);
         registerGauge("max_segment_count", "The most segments in one replica", StorageStatistics::maxSegmentCount);
         registerGauge(
                 "max_compaction_backlog",
@@ -97,6 +101,7 @@ final class StorageMetrics {
                 gapReplicaCount,
                 gapReplicaCount + (int) compactingReplicaCount,
                 replicas.getTotalSegmentCount(),
+                compactor.countDeferredSegments(),
                 replicas.getMaxSegmentCount(),
                 compactor.getMaxCompactionBacklog(),
                 pending.getParts().size(),

@@ -21,6 +21,7 @@ import io.cinder.storage.checkpoint.Checkpointer;
 import io.cinder.storage.compaction.Compactor;
 import io.cinder.storage.compaction.FileReclaimer;
 import io.cinder.storage.compaction.MergerPool;
+import io.cinder.storage.compaction.PackSealer;
 import io.cinder.storage.compaction.Scrubber;
 import io.cinder.storage.key.KeyTablets;
 import io.cinder.storage.publish.HeartbeatSender;
@@ -174,6 +175,12 @@ public final class StorageService {
                         resultFiles)::pollPass);
     }
 
+    /// Merges the large loads of all replicas now, instead of when queries need that or their deferral ends.
+    public void startDeferredMerges() {
+        compactor.startDeferredMerges();
+        metrics.refreshStatistics();
+    }
+
     public PartAssembler getPartAssembler() {
         return partAssembler;
     }
@@ -255,6 +262,14 @@ public final class StorageService {
             var reclaimer = new FileReclaimer(
                     disk, segments, replicas, pending, verifier, config.files().reclaimDelay());
             maintenance.addJob(reclaimer::reclaimFiles);
+            var sealer = new PackSealer(
+                    disk,
+                    replicas,
+                    pending,
+                    verifier,
+                    config.files().reclaimDelay(),
+                    config.compaction().idleSegmentCount());
+            maintenance.addJob(sealer::closeDuePacks);
         }
         maintenance.addJob(sendHeartbeat);
     }

@@ -4,6 +4,8 @@ import java.util.List;
 /// The state of a node's storage at its last heartbeat.
 ///
 /// @param unsettledReplicaCount the replicas that have a gap, or a compaction that is running or due
+/// @param segmentCount counts a pack as one
+/// @param deferredSegmentCount the segments of large loads whose merge waits, with each member of a pack
 /// @param storedBytes the size of all live segments, pending ones included
 /// @param logLiveBytes the part of `storedBytes` that is still in the segment log
 /// @param fileBytes the size of all data files
@@ -15,6 +17,7 @@ public record StorageStatistics(
         int gapReplicaCount,
         int unsettledReplicaCount,
         long segmentCount,
+        long deferredSegmentCount,
         int maxSegmentCount,
         int maxCompactionBacklog,
         int pendingPartCount,
@@ -31,7 +34,7 @@ public record StorageStatistics(
         List<DiskStatistics> disks,
         Totals totals) {
     static final StorageStatistics EMPTY = new StorageStatistics(
-            0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, 0, List.of(), new Totals(0, 0, 0, 0, 0));
+            0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, 0, List.of(), new Totals(0, 0, 0, 0, 0));
 
     public record DiskStatistics(
             String name,

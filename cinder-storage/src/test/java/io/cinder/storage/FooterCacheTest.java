@@ -51,8 +51,8 @@ class FooterCacheTest {
         var chargedBytes = new AtomicLong();
 
         try (TabletSnapshot snapshot = loaded.simulation.await(loaded.openSnapshot(0, StorageCluster.TABLET, 2))) {
-            snapshot.openSegments(chargedBytes::addAndGet);
-            long footerBytes = snapshot.openSegments(chargedBytes::addAndGet).stream()
+            snapshot.openSegments(List.of(), chargedBytes::addAndGet);
+            long footerBytes = snapshot.openSegments(List.of(), chargedBytes::addAndGet).stream()
                     .mapToLong(selection -> selection.segment().getFooterMemoryBytes())
                     .sum();
 

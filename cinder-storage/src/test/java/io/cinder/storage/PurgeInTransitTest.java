@@ -101,6 +101,28 @@ class PurgeInTransitTest {
     }
 
     @Test
+    void erasesPageOfAbortedLoadFromPack() {
+        cluster.config = StorageCluster.PACK_CONFIG;
+        restartFirstNode(cluster.getNode(0).getDisk().takeSnapshot());
+        StorageCluster.Load aborted = cluster.beginLoad(cluster.getTabletIds(), 1, 200);
+        cluster.prepareLoad(aborted, 0);
+        cluster.coordinator.abortTransaction(aborted.transactionId());
+        cluster.getNode(1).kill();
+        cluster.getNode(2).kill();
+        cluster.runLoads(20, 200, 0);
+        simulation.runFor(Duration.ofSeconds(5));
+        String packPath = cluster.getNode(0).getDisk().listFiles().stream()
+                .filter(path -> path.endsWith(".pack"))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(pollRepeatedly(createPass(1), 10)).isNull();
+
+        assertThat(cluster.getNode(0).getDisk().listFiles()).doesNotContain(packPath);
+        cluster.assertReadsAreExact(0);
+    }
+
+    @Test
     void discardsLateCopyOfAbortedPart() {
         StorageCluster.Load load = cluster.beginLoad(cluster.getTabletIds(), 1, 100);
         cluster.prepareLoad(load, 1, 2);
@@ -179,15 +201,15 @@ class PurgeInTransitTest {
         cluster.restartNode(0);
         cluster.getService(0).servePurges(createFinder((_, _) -> Map.of()), _ -> scanCount::get);
         var request = new PollPurgePass(1, createPass(1).scope(), true, false, 0);
-        assertThat(pollRepeatedly(request)).contains("temporary files");
+        assertThat(pollRepeatedly(request, 60)).contains("temporary files");
 
         scanCount.set(0);
 
-        assertThat(pollRepeatedly(request)).isNull();
+        assertThat(pollRepeatedly(request, 60)).isNull();
     }
 
-    private @Nullable String pollRepeatedly(PollPurgePass request) {
-        for (int pollCount = 0; pollCount < 60; pollCount++) {
+    private @Nullable String pollRepeatedly(PollPurgePass request, int seconds) {
+        for (int pollCount = 0; pollCount < seconds; pollCount++) {
             simulation.runFor(Duration.ofSeconds(1));
             cluster.callNode(0, request);
         }

@@ -58,19 +58,19 @@ class RandomFaultTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void readsAreExactAndReplicasConvergeWithPartFiles(long seed) {
-        runLoadsWithPartFiles(seed, FakeCoordinator.SCHEMA);
+    void readsAreExactAndReplicasConvergeWithPackFiles(long seed) {
+        runLoadsWithPackFiles(seed, FakeCoordinator.SCHEMA);
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
     void readsAreExactAndReplicasConvergeWithCombinedRows(long seed) {
-        runLoadsWithPartFiles(seed, FakeCoordinator.AGGREGATE_SCHEMA);
+        runLoadsWithPackFiles(seed, FakeCoordinator.AGGREGATE_SCHEMA);
     }
 
-    private void runLoadsWithPartFiles(long seed, TableSchema schema) {
+    private void runLoadsWithPackFiles(long seed, TableSchema schema) {
         boolean hasSeveralDisks = seed % 2 == 0;
-        cluster = new StorageCluster(seed, StorageCluster.PART_FILE_CONFIG, 3, hasSeveralDisks ? 3 : 0, schema);
+        cluster = new StorageCluster(seed, StorageCluster.PACK_CONFIG, 3, hasSeveralDisks ? 3 : 0, schema);
         runLoadsUnderFaults(node -> {
             injectFault(node);
             if (hasSeveralDisks) {

@@ -46,11 +46,13 @@ import java.util.stream.LongStream;
 final class StorageCluster {
     static final TabletId TABLET = new TabletId(1);
     static final int[] ALL_NODES = {0, 1, 2};
+    static final Duration DEFERRAL = Duration.ofSeconds(30);
+
     /// Small enough that a few loads use every kind of file, merge and transfer.
-    static final StorageConfig SMALL_CONFIG = createSmallConfig(/* minPartFileBytes= */ Integer.MAX_VALUE);
+    static final StorageConfig SMALL_CONFIG = createSmallConfig(/* minPackedBytes= */ Integer.MAX_VALUE);
 
     /// Like [#SMALL_CONFIG], where a part of about 100 rows bypasses the log.
-    static final StorageConfig PART_FILE_CONFIG = createSmallConfig(/* minPartFileBytes= */ 512);
+    static final StorageConfig PACK_CONFIG = createSmallConfig(/* minPackedBytes= */ 512);
 
     private static final List<NodeId> NODE_IDS =
             IntStream.of(ALL_NODES).mapToObj(NodeId::new).toList();
@@ -125,10 +127,12 @@ final class StorageCluster {
         simulation.runFor(Duration.ofSeconds(1));
     }
 
-    private static StorageConfig createSmallConfig(int minPartFileBytes) {
+    private static StorageConfig createSmallConfig(int minPackedBytes) {
         return new StorageConfig(
-                new FileConfig(16 << 10, 32 << 10, 16 << 10, 4 << 10, minPartFileBytes, 3, Duration.ofSeconds(1)),
-                new CompactionConfig(8, 4, 40, Duration.ofMillis(500), 2 << 10, 64 << 10, 4, 8, 256 << 10, 1 << 30),
+                new FileConfig(
+                        16 << 10, 32 << 10, 16 << 10, 4 << 10, minPackedBytes, 16 << 10, 3, Duration.ofSeconds(1)),
+                new CompactionConfig(
+                        8, 4, 40, Duration.ofMillis(500), 2 << 10, 64 << 10, 4, 8, 256 << 10, 1 << 30, DEFERRAL),
                 new RepairConfig(Duration.ofSeconds(1), 2 << 10, 2),
                 Duration.ofMillis(200),
                 Duration.ofMillis(300),

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.cinder.bench.workload.MetricSamples;
 import io.cinder.client.ClientConfig;
@@ -12,8 +13,10 @@ import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
 import io.cinder.tools.support.Waits;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
@@ -41,6 +44,11 @@ public final class ClusterMonitor implements AutoCloseable {
 
         double getCompactedRowCount() {
             return getValues("cinder_storage_compacted_rows_total").sum();
+        }
+
+        /// Releases before 0.4.0 defer nothing, and have no such series.
+        boolean hasDeferredSegments() {
+            return Iterables.any(valuesBySeries.get("cinder_storage_deferred_segments"), count -> count > 0);
         }
 
         int getMaxSegmentCount() {
@@ -78,9 +86,25 @@ public final class ClusterMonitor implements AutoCloseable {
         return fetchMetrics(nodes.subList(0, nodeCount));
     }
 
-    /// Waits until every replica is complete and compacted and the segment logs are reclaimed. Returns false on
-    /// timeout.
+    /// Like [#waitUntilSteady], and also makes the nodes run the merges that they have deferred.
     public boolean waitUntilSettled() {
+        return waitUntilSteady() && (!startDeferredMerges() || waitUntilSteady());
+    }
+
+    /// Returns false if no node has any.
+    boolean startDeferredMerges() {
+        List<RawHttpClient> deferringNodes = nodes.stream()
+                .filter(node -> fetchMetrics(List.of(node)).hasDeferredSegments())
+                .toList();
+        var request = new RawRequest("POST", "/api/deferred_merges", Map.of(), ByteBuffer.allocate(0));
+        deferringNodes.forEach(
+                node -> node.sendRequest(request, REQUEST_TIMEOUT).requireSuccess("POST " + request.target()));
+        return !deferringNodes.isEmpty();
+    }
+
+    /// Waits until every replica is complete and has no due merge, and the segment logs are reclaimed. Returns false on
+    /// timeout.
+    boolean waitUntilSteady() {
         return Waits.pollCondition(SETTLE_TIMEOUT, () -> {
             Waits.sleepFor(SETTLE_POLL_INTERVAL);
             return nodes.stream().allMatch(ClusterMonitor::isSettled)

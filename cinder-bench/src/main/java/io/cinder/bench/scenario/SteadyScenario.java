@@ -25,7 +25,11 @@ record SteadyScenario(BenchContext context) {
         Traffic traffic = runTraffic();
         double clientCpuSeconds = ProcessStatistics.getCpuSeconds(clientPid) - initialClientCpuSeconds;
         long endNanos = System.nanoTime();
-        boolean settled = context.monitor().waitUntilSettled();
+        boolean isSteady = context.monitor().waitUntilSteady();
+        ClusterMonitor.Metrics steady = context.monitor().fetchAllMetrics();
+        boolean settled = isSteady
+                && (!context.monitor().startDeferredMerges()
+                        || context.monitor().waitUntilSteady());
         double settleSeconds = (System.nanoTime() - endNanos) / 1e9;
         ClusterMonitor.Metrics after = context.monitor().fetchAllMetrics();
 
@@ -34,6 +38,9 @@ record SteadyScenario(BenchContext context) {
         double cpuSeconds = after.getCpuSeconds() - before.getCpuSeconds();
         report.addFigure("serverCpuSeconds", cpuSeconds);
         report.addFigure("mbPerCpuSecond", inputMegabytes / cpuSeconds);
+        report.addFigure(
+                "mbPerCpuSecondBeforeDeferredMerges",
+                inputMegabytes / (steady.getCpuSeconds() - before.getCpuSeconds()));
         report.addFigure("clientCpuSeconds", clientCpuSeconds);
         report.addWithMinimum("settled", settled ? 1 : 0, 1);
         report.addFigure("settleSeconds", settleSeconds);

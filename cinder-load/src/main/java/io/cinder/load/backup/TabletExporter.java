@@ -228,7 +228,7 @@ final class TabletExporter {
         boolean includesTombstones =
                 task.schema().isKeyTable() && task.schema().getReplaceColumns().sequenceColumnId() != null;
         var scope = new SnapshotScope(task.removals(), snapshotPosition, includesTombstones);
-        for (SegmentSelection selection : snapshot.openVisibleSegments(scope, _ -> {})) {
+        for (SegmentSelection selection : snapshot.openVisibleSegments(scope, List.of(), _ -> {})) {
             if (selection.segment().getMinSnapshot() > snapshotPosition) {
                 throw new CinderException(
                         ErrorCode.QUERY_CANCELLED,

@@ -34,8 +34,8 @@ public enum Feature {
     /// segments of format version 3.
     MATERIALIZED_VIEWS(FeatureLevel.LEVEL_4, "A materialized view"),
 
-    /// A node's files `data/N.part`.
-    PART_FILES(FeatureLevel.LEVEL_4, "A part file"),
+    /// A node's files `data/N.pack`, and packs in checkpoints and in repairs.
+    PACK_FILES(FeatureLevel.LEVEL_4, "A pack file"),
 
     /// Connections of the traffic class `QUERY`, and the messages `ScanRequest.GetBacklog` and `GetPushSpeed`.
     QUERY_ADMISSION(FeatureLevel.LEVEL_4, "Query admission"),

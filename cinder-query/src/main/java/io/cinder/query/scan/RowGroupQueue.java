@@ -181,7 +181,8 @@ final class RowGroupQueue {
                 return null;
             }
             if (selections == null) {
-                selections = source.snapshot().openVisibleSegments(selector.getScope(), footerMemory::addBytes);
+                selections = source.snapshot()
+                        .openVisibleSegments(selector.getScope(), selector.getRanges(), footerMemory::addBytes);
                 segments = selector.orderByAge(cache.openTablet(source.request().tabletId(), selections));
                 selections = selector.orderByAge(selections);
                 selections =

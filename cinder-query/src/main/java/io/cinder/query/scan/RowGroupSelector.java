@@ -35,6 +35,10 @@ final class RowGroupSelector {
                 .toList();
     }
 
+    List<KeyRange> getRanges() {
+        return ranges;
+    }
+
     @Nullable
     TopValueFilter getTopValueFilter() {
         return topValues;

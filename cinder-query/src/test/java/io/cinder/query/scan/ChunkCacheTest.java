@@ -19,6 +19,7 @@ import io.cinder.sql.statement.TokenCursor;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.BatchEncoder;
 import io.cinder.storage.segment.ColumnChunk;
+import io.cinder.storage.segment.KeyRange;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentMerger;
 import io.cinder.storage.segment.SegmentSelection;
@@ -76,7 +77,7 @@ class ChunkCacheTest {
             }
 
             @Override
-            public List<SegmentSelection> openSegments(LongConsumer addBytes) {
+            public List<SegmentSelection> openSegments(List<KeyRange> ranges, LongConsumer addBytes) {
                 addBytes.accept(1000);
                 return openSegments();
             }

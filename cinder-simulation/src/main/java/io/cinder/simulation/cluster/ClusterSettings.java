@@ -99,7 +99,8 @@ record ClusterSettings(
                 /* logCacheBytes= */ (long) logFileBytes * random.nextInt(1, 4),
                 /* sharedFileBytes= */ 16 << 10,
                 /* maxSharedSegmentBytes= */ random.nextInt(500, 4000),
-                /* minPartFileBytes= */ logFileBytes >> 7,
+                /* minPackedBytes= */ logFileBytes >> 7,
+                /* packFileBytes= */ logFileBytes >> 3,
                 /* maxOpenFileCount= */ random.nextInt(2, 16),
                 /* reclaimDelay= */ Duration.ofMillis(random.nextInt(500, 4000)));
         int activeSegmentCount = random.nextInt(4, 16);
@@ -113,7 +114,8 @@ record ClusterSettings(
                 /* largeSegmentCount= */ 4,
                 /* maxFanIn= */ random.nextInt(4, 16),
                 /* maxMergeBytes= */ 1 << 20,
-                /* memoryBytes= */ activeSegmentCount % 4 == 0 ? 8 << 10 : 1 << 30);
+                /* memoryBytes= */ activeSegmentCount % 4 == 0 ? 8 << 10 : 1 << 30,
+                /* deferral= */ Duration.ofSeconds(activeSegmentCount));
         return new StorageConfig(
                 files,
                 compaction,

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /// @param incarnationNumber that of the writer; 0 before release 0.3.0
 /// @param finishedPasses see [FinishedPasses]
 /// @param unreadLogRanges ascending, and before `logPosition`; see [RecoveredLog]
+/// @param packPositions the pack files that were open continue here
 record Checkpoint(
         int epoch,
         long nextFileNumber,
@@ -45,7 +46,8 @@ record Checkpoint(
         long roundNumber,
         long incarnationNumber,
         List<PassEntry> finishedPasses,
-        List<LogRange> unreadLogRanges) {
+        List<LogRange> unreadLogRanges,
+        List<LogPosition> packPositions) {
     static final Comparator<Checkpoint> NEWEST_FIRST = Comparator.comparingInt(Checkpoint::epoch)
             .thenComparingLong(Checkpoint::appliedIndex)
             .thenComparingLong(Checkpoint::roundNumber)
@@ -113,14 +115,16 @@ record Checkpoint(
             @Nullable TransactionId loadTransactionId,
             List<SegmentEntry> segments,
             boolean isUnmergeable,
-            boolean isCombined) {
+            boolean isCombined,
+            int deferredSegmentCount) {
         static RowsetEntry of(Rowset rowset) {
             return new RowsetEntry(
                     rowset.getVersions().toArray(),
                     rowset.getLoadTransactionId(),
                     Lists.transform(rowset.getSegments(), SegmentEntry::of),
                     rowset.isUnmergeable(),
-                    rowset.isCombined());
+                    rowset.isCombined(),
+                    rowset.getDeferredSegmentCount());
         }
     }
 

@@ -132,6 +132,7 @@ final class DiskCheckpointer {
         long nextFileNumber = disk.getDirectory().getNextFileNumber();
         LogPosition logPosition = disk.getLog().getPosition();
         List<LogRange> unreadLogRanges = disk.getLog().getUnreadRanges();
+        List<LogPosition> packPositions = disk.getPackWriter().listPositions();
         long lastOrphanedFileNumber = orphanedFiles.getLastFileNumber();
         List<DataFile> segmentFiles = activeFiles.stream()
                 .filter(active ->
@@ -155,7 +156,8 @@ final class DiskCheckpointer {
                     roundNumber,
                     finishedPasses.getIncarnation().number(),
                     passEntries,
-                    unreadLogRanges));
+                    unreadLogRanges,
+                    packPositions));
             return logPosition;
         });
     }

@@ -9,7 +9,7 @@ import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.LogPosition;
 import io.cinder.storage.log.LogRange;
 import io.cinder.storage.log.LoggedSegment;
-import io.cinder.storage.log.PendingSegmentWriter;
+import io.cinder.storage.log.PackWriter;
 import io.cinder.storage.log.RecoveredLog;
 import io.cinder.storage.replica.PendingStore;
 import io.cinder.storage.replica.Replica;
@@ -27,13 +27,13 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// The checkpoint of one disk, and the log records and part files after it, from which a node rebuilds its state.
+/// The checkpoint of one disk, and the log records and pack pages after it, from which a node rebuilds its state.
 
 record DiskRecovery(
         StorageDisk disk,
         Checkpoint checkpoint,
         RecoveredLog log,
-        List<LoggedSegment> partFileSegments,
+        List<LoggedSegment> packedSegments,
         DiskMonitor.Space space) {
     private static final Logger LOG = LoggerFactory.getLogger(DiskRecovery.class);
 
@@ -69,6 +69,7 @@ record DiskRecovery(
                 0,
                 0,
                 List.of(),
+                List.of(),
                 List.of()));
         List<LogRange> logRanges = new ArrayList<>(checkpoint.unreadLogRanges());
         logRanges.add(new LogRange(checkpoint.logPosition(), nextFileNumber));
@@ -76,7 +77,7 @@ record DiskRecovery(
                 disk,
                 checkpoint,
                 RecoveredLog.readRanges(directory, logRanges),
-                PendingSegmentWriter.recoverPartFiles(directory, checkpoint.collectFileNumbers()),
+                PackWriter.recoverSegments(directory, checkpoint.packPositions(), checkpoint.collectFileNumbers()),
                 disk.getMonitor().measureSpace());
     }
 
@@ -107,12 +108,12 @@ record DiskRecovery(
             }
         }
         restorePendingParts(pending);
-        disk.getPendingWriter().start(log.unreadRanges(), pending::addSegment);
+        disk.getPendingWriter().start(log.unreadRanges(), checkpoint.packPositions(), pending::addSegment);
         LOG.info(
                 "Recovered disk={}: replicaCount={}, pendingSegmentCount={}, epoch={}",
                 disk.getName(),
                 checkpoint.replicas().size(),
-                checkpoint.pendingSegments().size() + log.segments().size() + partFileSegments.size(),
+                checkpoint.pendingSegments().size() + log.segments().size() + packedSegments.size(),
                 checkpoint.epoch());
     }
 
@@ -125,7 +126,7 @@ record DiskRecovery(
                     .ifPresent(segments::add);
         }
         segments.addAll(log.segments());
-        segments.addAll(partFileSegments);
+        segments.addAll(packedSegments);
         Multimaps.index(segments, LoggedSegment::part).asMap().forEach((part, copy) -> {
             if (!mapRowCountsByIndex(copy).equals(mapRowCountsByIndex(pending.getSegments(part)))
                     || pending.listDisks(part).size() > 1) {
@@ -166,6 +167,7 @@ record DiskRecovery(
                 ? Optional.empty()
                 : Optional.of(new Rowset(versions, entry.loadTransactionId(), segments)
                         .withUnmergeable(entry.isUnmergeable())
-                        .withCombined(entry.isCombined()));
+                        .withCombined(entry.isCombined())
+                        .withDeferredSegmentCount(entry.deferredSegmentCount()));
     }
 }

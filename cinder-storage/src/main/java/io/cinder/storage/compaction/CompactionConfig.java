@@ -2,6 +2,7 @@ package io.cinder.storage.compaction;
 
 import io.cinder.core.memory.MemoryPolicy;
 import io.cinder.core.memory.MemoryShare;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.storage.file.DiskMonitor;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
@@ -24,6 +25,7 @@ import java.util.function.ToLongFunction;
 /// @param maxFanIn the most segments in one merge
 /// @param maxMergeBytes the most input bytes of one merge; a segment of a quarter of this has its final size
 /// @param memoryBytes for the inputs of all running merges; it lowers the fan-in of segments with long strings
+/// @param deferral how long the merge of large loads waits, unless the table is rewritten by bucket
 public record CompactionConfig(
         int activeSegmentCount,
         int idleSegmentCount,
@@ -34,7 +36,8 @@ public record CompactionConfig(
         int largeSegmentCount,
         int maxFanIn,
         long maxMergeBytes,
-        long memoryBytes) {
+        long memoryBytes,
+        Duration deferral) {
     public static final CompactionConfig DEFAULT = new CompactionConfig(
             // The chunks of large pushes then merge into 40 MB, so a tablet of 10 GB needs no second pass.
             64,
@@ -55,10 +58,15 @@ public record CompactionConfig(
             128,
             // The disk reserve holds four such merges.
             DiskMonitor.MAX_MERGE_BYTES,
-            MemoryPolicy.JVM.getLimitBytes(MemoryShare.COMPACTION) / MergePlanner.INPUT_COPY_COUNT);
+            MemoryPolicy.JVM.getLimitBytes(MemoryShare.COMPACTION) / MergePlanner.INPUT_COPY_COUNT,
+            // Few merges are then narrow, even with one push a minute.
+            Duration.ofHours(1));
 
     public SizeClass classifyRowset(Rowset rowset) {
         long sizeBytes = rowset.getMeanSegmentBytes();
+        if (rowset.isDeferred() && !rowset.isUnmergeable()) {
+            return SizeClass.DEFERRED;
+        }
         if (sizeBytes >= maxMergeBytes / 4 || rowset.isUnmergeable() || rowset.isCombined()) {
             return SizeClass.FINAL;
         }
@@ -85,6 +93,11 @@ public record CompactionConfig(
     public List<List<SegmentSelection>> partitionInputs(
             List<SegmentSelection> segments, ToLongFunction<SegmentSelection> inputSizer, long maxMemoryBytes) {
         return new CompactionPolicy(this).partitionInputs(segments, inputSizer, maxMemoryBytes);
+    }
+
+    /// Returns how long a replica of a table with `schema` keeps deferred rowsets that few queries read.
+    Duration getDeferral(TableSchema schema) {
+        return deferral;
     }
 
     /// Returns how long a version stays readable by itself, in a table whose merges combine rows.

@@ -41,6 +41,7 @@ final class CompactionOutput {
             for (int index = 0; index < opened.size(); index++) {
                 if (!selection.combinesRows()
                         && rowset.getLoadTransactionId() == null
+                        && !rowset.isPack()
                         && opened.get(index).coversAllRows()) {
                     copyableInputs.put(opened.get(index), rowset.getSegments().get(index));
                 }

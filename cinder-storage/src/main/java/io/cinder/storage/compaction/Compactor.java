@@ -126,7 +126,7 @@ public final class Compactor {
     public void setEnabled(boolean enabled) {
         this.enabled = enabled;
         // Recovery has changed every replica.
-        candidates.values().removeIf(this::isFullyCompacted);
+        candidates.values().removeIf(this::needsNoMerge);
     }
 
     public int getRunningCount() {
@@ -198,18 +198,45 @@ public final class Compactor {
     /// Starts the merges that have become due with time: those of idle replicas, and retries.
     public void startDueMerges() {
         long nowNanos = environment.scheduler().getNanoTime();
-        candidates.values().removeIf(candidate -> candidate.loads.isExpired(nowNanos) && isFullyCompacted(candidate));
+        candidates.values().removeIf(candidate -> candidate.loads.isExpired(nowNanos) && needsNoMerge(candidate));
+        for (Candidate candidate : candidates.values()) {
+            candidate.deferred.updatePass(
+                    replicas.findSchema(candidate.replica),
+                    candidate.loads.isIdle(nowNanos),
+                    1 + RANK_SEGMENT_COUNT_RATIO * getRank(candidate.replica),
+                    nowNanos);
+        }
         Collections2.filter(candidates.values(), candidate -> !isFullyCompacted(candidate))
                 .forEach(this::queueCandidate);
         dispatchMerges();
     }
 
+    /// Leaves out the replicas that may keep their few deferred segments.
+    public long countDeferredSegments() {
+        return candidates.keySet().stream()
+                .filter(replica -> DeferredMerges.needsPass(replica, config))
+                .mapToLong(replica -> replica.getSegmentCounts().getCount(SizeClass.DEFERRED))
+                .sum();
+    }
+
+    /// Merges the deferred rowsets of all replicas without further delay.
+    public void startDeferredMerges() {
+        long nowNanos = environment.scheduler().getNanoTime();
+        candidates.values().forEach(candidate -> candidate.deferred.startPass(nowNanos));
+    }
+
+    private boolean needsNoMerge(Candidate candidate) {
+        return isFullyCompacted(candidate) && !DeferredMerges.needsPass(candidate.replica, config);
+    }
+
+    /// Ignores the deferred rowsets until their pass has started.
     private boolean isFullyCompacted(Candidate candidate) {
         Replica replica = candidate.replica;
         if (replicas.isKeyTablet(replica)) {
             return true;
         }
         return candidate.runningCount == 0
+                && !candidate.deferred.isPassRunning()
                 && policy.isFullyCompacted(replica.getSegmentCounts())
                 && (!combinesRows(replica)
                         || CombinationPolicy.listCombinations(
@@ -298,7 +325,10 @@ public final class Compactor {
         boolean isIdle = candidate.loads.isIdle(nowNanos - rankDelayNanos);
         if (nowNanos - candidate.retryNanos < 0
                 || replicas.isKeyTablet(replica)
-                || !(isIdle || exceedsActiveLimits(replica) || combinesRows(replica))) {
+                || !(isIdle
+                        || candidate.deferred.isPassRunning()
+                        || exceedsActiveLimits(replica)
+                        || combinesRows(replica))) {
             return Optional.empty();
         }
         Set<Rowset> merging = findMergingRowsets(candidate);
@@ -318,6 +348,8 @@ public final class Compactor {
                                 merging,
                                 staggerLimit(config.activeSegmentCount(), replica),
                                 staggerLimit(config.largeSegmentCount(), replica))));
+        selections.add(MergeSelection.ofWholeRowsets(
+                candidate.deferred.selectInputs(rowsets, merging, nowNanos - rankDelayNanos)));
         return selections.stream()
                 .filter(selection -> !selection.inputs().isEmpty()
                         && selection.getSizeBytes() < limitBytes
@@ -426,6 +458,7 @@ public final class Compactor {
         final Set<Rowset> mergingRowsets = new HashSet<>();
         final IdleDetector loads;
         final VersionHorizon horizon;
+        final DeferredMerges deferred;
         long publishedVersion;
 
         long retryNanos;
@@ -434,6 +467,7 @@ public final class Compactor {
         Candidate(Replica replica, CompactionConfig config, long nowNanos) {
             this.horizon = new VersionHorizon(config.getCombinationDelay());
             this.loads = new IdleDetector(config.idleDelay(), nowNanos);
+            this.deferred = new DeferredMerges(replica, config, nowNanos);
             this.replica = replica;
             this.retryNanos = nowNanos;
         }

@@ -29,7 +29,9 @@ final class PeerClaims {
 
     private record Claim(NodeId nodeId, VersionSet versions) {
         boolean coversRowset(Rowset rowset) {
-            return versions.containsAll(rowset.getVersions());
+            return rowset.isPack()
+                    ? versions.intersects(rowset.getVersions())
+                    : versions.containsAll(rowset.getVersions());
         }
     }
 
@@ -74,7 +76,9 @@ final class PeerClaims {
     private static List<Rowset> findUnmergedRowsets(Replica replica, Claim claim) {
         List<Rowset> covered = new ArrayList<>(replica.getRowsets());
         covered.removeIf(rowset -> !claim.coversRowset(rowset));
-        boolean isResult = covered.size() == 1 && covered.getFirst().getLoadTransactionId() == null;
+        boolean isResult = covered.size() == 1
+                && covered.getFirst().getLoadTransactionId() == null
+                && !covered.getFirst().isPack();
         return isResult ? List.of() : covered;
     }
 }

@@ -8,6 +8,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.DiskFile;
+import io.cinder.storage.segment.PackDirectory;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -166,11 +167,11 @@ public final class DataFile {
             otherTabletIds = Longs.ensureCapacity(otherTabletIds, otherTabletIdCount + 1, otherTabletIdCount / 2);
             otherTabletIds[otherTabletIdCount++] = tabletId.value();
         }
-        addLiveBytes(tabletId, kind.getSegmentHeaderBytes() + segment.getSizeBytes());
+        addLiveBytes(tabletId, computeLiveBytes(segment));
     }
 
     void removeLiveSegment(TabletId tabletId, StoredSegment segment) {
-        addLiveBytes(tabletId, -(kind.getSegmentHeaderBytes() + segment.getSizeBytes()));
+        addLiveBytes(tabletId, -computeLiveBytes(segment));
         if (segment.cachedSegment != null) {
             directory.footers.removeSegment(segment);
         }
@@ -178,6 +179,13 @@ public final class DataFile {
 
     void addLeaseCount(int delta) {
         checkState(LEASE_COUNT.addAndGet(this, delta) >= 0, "Negative leaseCount for fileNumber=%s", number);
+    }
+
+    /// A page of a pack is live for as long as its segment is.
+    private long computeLiveBytes(StoredSegment segment) {
+        return kind == FileKind.PACK && segment.getFileOffset() > 0
+                ? PackDirectory.computePageLength(segment.getFileOffset(), segment.getSizeBytes())
+                : segment.getSizeBytes();
     }
 
     private void addLiveBytes(TabletId tabletId, long deltaBytes) {

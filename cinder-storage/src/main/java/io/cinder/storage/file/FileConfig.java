@@ -10,14 +10,16 @@ import java.time.Duration;
 /// @param logCacheBytes the newest log files stay in memory up to this size, which also bounds recycled files
 /// @param sharedFileBytes the size at which a shared file is sealed
 /// @param maxSharedSegmentBytes a larger segment gets its own file
-/// @param minPartFileBytes from this size, the segments that a prepare has for one tablet bypass the log
+/// @param minPackedBytes from this size, the segments that a prepare has for one tablet bypass the log
+/// @param packFileBytes the size from which a pack file gets no further loads
 /// @param reclaimDelay how long after its last write a log file or a sparse shared file is emptied
 public record FileConfig(
         int logFileBytes,
         long logCacheBytes,
         long sharedFileBytes,
         int maxSharedSegmentBytes,
-        int minPartFileBytes,
+        int minPackedBytes,
+        long packFileBytes,
         int maxOpenFileCount,
         Duration reclaimDelay) {
     public static final FileConfig DEFAULT = new FileConfig(
@@ -29,10 +31,12 @@ public record FileConfig(
             Math.min(256 << 20, MemoryPolicy.JVM.getLimitBytes(MemoryShare.LOG_CACHE)),
             // 7,500 replicas of 100 KB then take 24 files.
             32 << 20,
-            // From this size, creating and syncing a file costs less than a second copy of its segments.
-            256 << 10,
             // From this size, creating and syncing a file costs under 5% of the merge that fills it.
             2 << 20,
+            // About 1 MB of CSV. Padding then adds under 2%.
+            128 << 10,
+            // A node that takes 1.2 TB a day gets 9,000 packs.
+            128 << 20,
             // A quarter of the common limit of 1,024 descriptors.
             256,
             // Longer than compaction takes to consume a hot tablet's segments, so those are never copied.
@@ -48,7 +52,8 @@ public record FileConfig(
                 diskCacheBytes,
                 sharedFileBytes,
                 maxSharedSegmentBytes,
-                minPartFileBytes,
+                minPackedBytes,
+                packFileBytes,
                 Math.ceilDiv(maxOpenFileCount, diskCount),
                 reclaimDelay);
     }

@@ -31,6 +31,10 @@ public final class FileTable {
         return Collections.unmodifiableCollection(files.values());
     }
 
+    public Optional<DataFile> findFile(long fileNumber) {
+        return Optional.ofNullable(files.get(fileNumber));
+    }
+
     /// Returns the file with the highest number below `fileNumber`.
     public Optional<DataFile> findPreviousFile(long fileNumber) {
         return Optional.ofNullable(files.lowerEntry(fileNumber)).map(Map.Entry::getValue);
@@ -38,7 +42,7 @@ public final class FileTable {
 
     /// Returns a segment, unless its file is unknown or too short.
     public Optional<StoredSegment> findSegment(long fileNumber, long fileOffset, long sizeBytes, long fingerprint) {
-        return Optional.ofNullable(files.get(fileNumber))
+        return findFile(fileNumber)
                 .filter(file -> file.isMissing() || fileOffset + sizeBytes <= file.getSizeBytes())
                 .map(file -> StoredSegment.ofRecordedLocation(file, fileOffset, sizeBytes, fingerprint));
     }

@@ -36,14 +36,27 @@ public final class FooterCache {
             return cached;
         }
         long sizeBytes = ENTRY_OVERHEAD_BYTES + opened.getFooterMemoryBytes();
-        while (!reservation.tryAddBytes(sizeBytes)) {
-            if (entrySizes.isEmpty()) {
-                return opened;
-            }
-            evictSegment();
+        if (tryReserveBytes(sizeBytes)) {
+            entrySizes.put(segment, sizeBytes);
+            segment.cachedSegment = opened;
         }
-        entrySizes.put(segment, sizeBytes);
-        segment.cachedSegment = opened;
+        return opened;
+    }
+
+    /// Like [#addSegment]. The pack stays for as long as the footer of `segment` does.
+    synchronized StoredPack addPack(StoredSegment segment, StoredPack opened) {
+        StoredPack cached = segment.cachedPack;
+        if (cached != null) {
+            return cached;
+        }
+        long sizeBytes = opened.getMemoryBytes();
+        if (tryReserveBytes(sizeBytes)) {
+            if (entrySizes.computeIfPresent(segment, (_, footerBytes) -> footerBytes + sizeBytes) == null) {
+                reservation.addBytes(-sizeBytes);
+            } else {
+                segment.cachedPack = opened;
+            }
+        }
         return opened;
     }
 
@@ -52,7 +65,22 @@ public final class FooterCache {
         if (sizeBytes != null) {
             segment.cachedSegment = null;
             reservation.addBytes(-sizeBytes);
+            StoredPack pack = segment.cachedPack;
+            if (pack != null) {
+                segment.cachedPack = null;
+                pack.segments().forEach(this::removeSegment);
+            }
         }
+    }
+
+    private boolean tryReserveBytes(long sizeBytes) {
+        while (!reservation.tryAddBytes(sizeBytes)) {
+            if (entrySizes.isEmpty()) {
+                return false;
+            }
+            evictSegment();
+        }
+        return true;
     }
 
     private synchronized void reclaimBytes(long sizeBytes) {

@@ -1,5 +1,7 @@
 package io.cinder.storage.file;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.storage.segment.Segment;
@@ -24,9 +26,10 @@ public final class StoredSegment implements SegmentSource {
     private final long fingerprint;
     private volatile boolean isUnverified;
 
-    /// Only the [FooterCache] writes this.
+    /// Only the [FooterCache] writes this and the next field.
     volatile @Nullable Segment cachedSegment;
 
+    volatile @Nullable StoredPack cachedPack;
     volatile boolean recentlyUsed;
 
     /// Creates a segment that no checkpoint will refer to.
@@ -98,6 +101,12 @@ public final class StoredSegment implements SegmentSource {
         return file.readRange(fileOffset + offset, length, bypassesPageCache);
     }
 
+    /// Does not verify the fingerprint, so the caller must have found the range in this segment's bytes.
+    @Override
+    public StoredSegment slice(long offset, long length) {
+        return new StoredSegment(file, fileOffset + offset, length);
+    }
+
     /// Returns all bytes of a segment that is known to fit in memory.
     public ByteBuffer readAllBytes() {
         return readRange(0, Math.toIntExact(sizeBytes));
@@ -127,6 +136,17 @@ public final class StoredSegment implements SegmentSource {
             recentlyUsed = true;
         }
         return cached;
+    }
+
+    /// Like [#openCached], for a pack.
+    public StoredPack openPack(LongConsumer addBytes) {
+        Segment opened = openCached(Segment::open, addBytes);
+        StoredPack cached = cachedPack;
+        if (cached != null) {
+            return cached;
+        }
+        StoredPack pack = StoredPack.of(this, requireNonNull(opened.findPackDirectory(), "The segment is no pack"));
+        return file.getFooterCache().addPack(this, pack);
     }
 
     private void verifyFingerprint() {

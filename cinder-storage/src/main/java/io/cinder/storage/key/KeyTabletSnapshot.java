@@ -6,6 +6,7 @@ import io.cinder.core.runtime.Workers;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.replica.SnapshotScope;
 import io.cinder.storage.replica.TabletSnapshot;
+import io.cinder.storage.segment.KeyRange;
 import io.cinder.storage.segment.SegmentSelection;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,8 @@ record KeyTabletSnapshot(KeyTablet tablet, TabletSnapshot lease, TabletSegments 
     }
 
     @Override
-    public List<SegmentSelection> openVisibleSegments(SnapshotScope scope, LongConsumer addBytes) {
+    public List<SegmentSelection> openVisibleSegments(
+            SnapshotScope scope, List<KeyRange> ranges, LongConsumer addBytes) {
         try {
             List<KeySegment> opened = segments.openSegments(version);
             // An erased row may have superseded one of any segment, so no row may be returned before this check.

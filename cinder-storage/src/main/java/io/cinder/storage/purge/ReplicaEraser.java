@@ -1,5 +1,6 @@
 package io.cinder.storage.purge;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -64,7 +65,9 @@ public record ReplicaEraser(
         }
         TableSchema schema = replicas.getSchema(replica);
 
-        if (scope.removals().isEmpty() && schema.version() == 0) {
+        if (scope.removals().isEmpty()
+                && schema.version() == 0
+                && !Iterables.any(replica.getRowsets(), Rowset::isPack)) {
             return result;
         }
         // A rowset that is merged meanwhile is still checked, because the merged one has its rows.
@@ -119,15 +122,19 @@ public record ReplicaEraser(
             throws IOException {
         List<Segment> inputs = Lists.transform(rowset.openSegments(), SegmentSelection::segment);
         // The segments of a rowset either all have a version table, or none has.
-        boolean rewritesAll = rowset.getLoadTransactionId() != null
-                && inputs.stream()
-                        .anyMatch(input -> input.hasDroppedColumn(schema)
-                                || !check.findRemovedRows(input, checkActive).isEmpty());
-        if (rowset.getLoadTransactionId() != null && !rewritesAll) {
+        boolean hasLoadSegments = rowset.getLoadTransactionId() != null || rowset.isPack();
+        // A pack may also hold an aborted copy of a load, which no removal names.
+        boolean rewritesAll = rowset.hasHiddenPage(scope.closedTransactions()::contains)
+                || (hasLoadSegments
+                        && inputs.stream()
+                                .anyMatch(input -> input.hasDroppedColumn(schema)
+                                        || !check.findRemovedRows(input, checkActive)
+                                                .isEmpty()));
+        if (hasLoadSegments && !rewritesAll) {
             return rowset.getSegments();
         }
         long minSnapshot = SnapshotPositions.computePosition(scope.epoch(), scope.minSnapshotIndex());
-        var outputs = new ArrayList<>(rowset.getSegments());
+        List<StoredSegment> outputs = new ArrayList<>();
         for (int index = 0; index < inputs.size(); index++) {
             Segment input = inputs.get(index);
             Map<Integer, DeleteVector> removedRows = check.findRemovedRows(input, checkActive);
@@ -147,7 +154,9 @@ public record ReplicaEraser(
                                     minSnapshot,
                                     writer);
                 }
-                outputs.set(index, writer.finishSegment());
+                outputs.add(writer.finishSegment());
+            } else {
+                outputs.add(rowset.getSegments().get(index));
             }
         }
         writer.syncSegments();

@@ -147,7 +147,13 @@ public final class MergeExchange implements MergeListener {
         long replacedBytes = 0;
         boolean hasHiddenRows = false;
         for (Rowset rowset : replica.getRowsets()) {
-            if (versions.containsAll(rowset.getVersions())) {
+            if (rowset.isPack() && versions.intersects(rowset.getVersions())) {
+                double fraction =
+                        (double) versions.intersect(rowset.getVersions()).countVersions()
+                                / rowset.getVersions().countVersions();
+                replacedSegmentCount += (int) Math.ceil(fraction * rowset.getDeferredSegmentCount());
+                replacedBytes += (long) (fraction * rowset.getSizeBytes());
+            } else if (versions.containsAll(rowset.getVersions())) {
                 replacedSegmentCount += rowset.getSegmentCount();
                 replacedBytes += rowset.getSizeBytes();
             } else {

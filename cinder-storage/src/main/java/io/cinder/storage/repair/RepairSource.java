@@ -103,7 +103,7 @@ public final class RepairSource {
 
     public CompletableFuture<ReadSegmentRange.Response> readSegmentRange(ReadSegmentRange request) {
         Optional<StoredSegment> found = streamSegments(request.tabletId(), request.pendingTransactionId())
-                .filter(segment -> SegmentLocations.locateSegment(segment).equals(request.location()))
+                .flatMap(segment -> SegmentLocations.findRange(segment, request.location()).stream())
                 .findFirst();
         if (found.isEmpty() || !request.source().equals(incarnation)) {
             return CompletableFuture.failedFuture(new CinderException(
@@ -135,7 +135,7 @@ public final class RepairSource {
         }
         for (Rowset rowset : replica.getRowsets()) {
             for (StoredSegment segment : rowset.getSegments()) {
-                if (SegmentLocations.locateSegment(segment).equals(location)) {
+                if (SegmentLocations.findRange(segment, location).isPresent()) {
                     verifier.verifySegments(replica, rowset, List.of(segment), () -> {});
                 }
             }

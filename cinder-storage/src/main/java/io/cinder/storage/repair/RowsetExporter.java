@@ -1,5 +1,6 @@
 package io.cinder.storage.repair;
 
+import com.google.common.collect.Iterables;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.replica.FetchVersions.InlineSegment;
 import io.cinder.protocol.replica.FetchVersions.RemoteRowset;
@@ -52,7 +53,7 @@ final class RowsetExporter {
 
     /// Exports at least the first of `rowsets`.
     List<RemoteRowset> exportRowsets(List<Rowset> rowsets) throws IOException {
-        for (Rowset rowset : rowsets) {
+        for (Rowset rowset : Iterables.concat(Iterables.transform(rowsets, this::divideIfPack))) {
             boolean fits = rowset.getSizeBytes() <= remainingBytes;
             if (exported.size() == MAX_ROWSET_COUNT || (!fits && !exported.isEmpty())) {
                 break;
@@ -62,6 +63,13 @@ final class RowsetExporter {
             }
         }
         return exported;
+    }
+
+    /// The members of a pack need no extraction.
+    private List<Rowset> divideIfPack(Rowset rowset) {
+        return rowset.isPack() && !requestedVersions.containsAll(rowset.getVersions())
+                ? rowset.listPackedLoads(requestedVersions)
+                : List.of(rowset);
     }
 
     private void exportWholeRowset(Rowset rowset, boolean inline) {

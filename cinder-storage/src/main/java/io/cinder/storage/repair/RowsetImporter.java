@@ -15,6 +15,7 @@ import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.segment.PackDirectory;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.SegmentSource;
@@ -108,6 +109,14 @@ final class RowsetImporter {
             writer.syncSegments();
         }
         var rowset = new Rowset(VersionSet.fromArray(remote.versionRanges()), remote.loadTransactionId(), segments);
+        PackDirectory pack = remote.loadTransactionId() == null
+                ? Segment.open(segments.getFirst()).findPackDirectory()
+                : null;
+        if (pack != null) {
+            rowset = rowset.withDeferredSegmentCount((int) pack.getPages().stream()
+                    .filter(PackDirectory.Page::isMember)
+                    .count());
+        }
         List<SegmentSelection> opened = rowset.openSegments();
         return new ImportedRowset(
                 rowset.withCombined(opened.getFirst().segment().isCombined()),

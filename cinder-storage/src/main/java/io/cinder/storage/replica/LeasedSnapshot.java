@@ -6,6 +6,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Workers;
 import io.cinder.storage.file.FileLease;
+import io.cinder.storage.segment.KeyRange;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
@@ -36,19 +37,25 @@ final class LeasedSnapshot implements TabletSnapshot {
 
     @Override
     public List<SegmentSelection> openSegments() {
-        return openSegments(_ -> {});
+        return openSegments(List.of(), _ -> {});
     }
 
     @Override
-    public List<SegmentSelection> openSegments(LongConsumer addBytes) {
+    public List<SegmentSelection> openSegments(List<KeyRange> ranges, LongConsumer addBytes) {
         List<SegmentSelection> opened = new ArrayList<>(rowsets.size());
+        int deferredCount = 0;
         for (Rowset rowset : rowsets) {
             if (rowset.getVersions().getMinVersion() <= version) {
-                for (SegmentSelection selection : openRowset(rowset, addBytes)) {
-                    opened.add(excludeLaterVersions(selection));
+                for (SegmentSelection selection : openRowset(rowset, ranges, addBytes)) {
+                    if (selection.versions().getMinVersion() <= version) {
+                        opened.add(excludeLaterVersions(selection));
+                        deferredCount +=
+                                rowset.isDeferred() && selection.segment().overlapsRanges(ranges) ? 1 : 0;
+                    }
                 }
             }
         }
+        replica.recordDeferredScans(deferredCount);
         return opened;
     }
 
@@ -75,9 +82,9 @@ final class LeasedSnapshot implements TabletSnapshot {
         lease.close();
     }
 
-    private List<SegmentSelection> openRowset(Rowset rowset, LongConsumer addBytes) {
+    private List<SegmentSelection> openRowset(Rowset rowset, List<KeyRange> ranges, LongConsumer addBytes) {
         try {
-            return rowset.openSegments(addBytes);
+            return rowset.openSegments(ranges, addBytes);
         } catch (CinderException failure) {
             if (TabletSnapshot.isDamage(failure)) {
                 verifier.reportSuspectRowset(replica, rowset);

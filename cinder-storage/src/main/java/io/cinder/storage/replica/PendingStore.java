@@ -1,11 +1,15 @@
 package io.cinder.storage.replica;
 
+import com.google.common.collect.Iterables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.core.schema.MergeRule;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.publish.VersionBinding;
 import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.transaction.TabletManifest;
+import io.cinder.storage.file.FileKind;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.log.LoggedSegment;
 import io.cinder.storage.store.SegmentStore;
@@ -84,6 +88,10 @@ public final class PendingStore {
                 : part.getSegments().stream().map(segments::getDisk).distinct().toList();
     }
 
+    public boolean containsPart(PartId partId) {
+        return parts.containsKey(partId);
+    }
+
     public boolean holdsSegment(StorageDisk disk, PartId partId, int segmentIndex) {
         PendingPart part = parts.get(partId);
         return part != null && part.holdsSegment(disk.getIndex(), segmentIndex);
@@ -136,7 +144,7 @@ public final class PendingStore {
         if (replica.holdsVersion(binding.version())) {
             releasePart(partId);
         } else if (part != null && disk != null) {
-            replicas.installRowset(replica, part.toRowset(disk.getIndex(), binding));
+            replicas.installRowset(replica, deferIfPacked(replica, part.toRowset(disk.getIndex(), binding)));
             removePart(partId);
         } else {
             replicas.awaitPart(replica, transactionId, binding);
@@ -183,6 +191,17 @@ public final class PendingStore {
         if (part != null) {
             part.removeAllSegments();
         }
+    }
+
+    /// Tables with a merge rule need their merges, which remove rows.
+    private Rowset deferIfPacked(Replica replica, Rowset rowset) {
+        TableSchema schema = replicas.findSchema(replica);
+        boolean defers = rowset.getLoadTransactionId() != null
+                && schema != null
+                && schema.getMergeRule().kind() == MergeRule.Kind.APPEND
+                && Iterables.all(
+                        rowset.getSegments(), segment -> segment.getFile().getKind() == FileKind.PACK);
+        return defers ? rowset.withDeferredSegmentCount(rowset.getSegmentCount()) : rowset;
     }
 
     /// Prefers an online disk.

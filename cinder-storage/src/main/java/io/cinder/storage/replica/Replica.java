@@ -16,6 +16,7 @@ import io.cinder.storage.store.SegmentStore;
 import io.cinder.storage.store.StorageDisk;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class Replica {
     /// Rowsets whose replacement is on another disk, and may not be durable yet.
     private final LiveList<Rowset> replacedRowsets;
 
+    private final AtomicLong deferredScanCount = new AtomicLong();
     private VersionSet heldVersions = VersionSet.EMPTY;
     private List<NodeId> peerNodeIds = List.of();
     private long publishedVersion;
@@ -94,6 +96,18 @@ public final class Replica {
 
     public long getSizeBytes() {
         return sizeBytes;
+    }
+
+    /// Returns the total number of deferred segments that reads have opened.
+    public long getDeferredScanCount() {
+        return deferredScanCount.get();
+    }
+
+    /// Any thread may call this.
+    void recordDeferredScans(int segmentCount) {
+        if (segmentCount > 0) {
+            deferredScanCount.addAndGet(segmentCount);
+        }
     }
 
     /// Returns the other nodes that hold the tablet.
@@ -212,9 +226,13 @@ public final class Replica {
             installCombinedRowset(rowset);
             return;
         }
-        List<Rowset> covered =
-                removeRowsets(existing -> !existing.isCombined() && versions.containsAll(existing.getVersions()));
+        // Each replica ends its packs at other versions, so the merge of a peer must replace a pack in part.
+        boolean dividesPacks = rowset.getLoadTransactionId() == null && !rowset.isPack();
+        List<Rowset> covered = removeRowsets(existing -> (dividesPacks && existing.isPack())
+                ? versions.intersects(existing.getVersions())
+                : !existing.isCombined() && versions.containsAll(existing.getVersions()));
         addMissingVersions(rowset);
+        covered.stream().filter(Rowset::isPack).forEach(this::addMissingVersions);
         retainUntilReplaced(covered);
     }
 

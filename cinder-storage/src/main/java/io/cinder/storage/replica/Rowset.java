@@ -2,17 +2,26 @@ package io.cinder.storage.replica;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import io.cinder.core.id.TransactionId;
 import io.cinder.storage.file.SegmentHolder;
+import io.cinder.storage.file.StoredPack;
 import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.segment.KeyRange;
+import io.cinder.storage.segment.PackDirectory;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.SegmentVersion;
 import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Segments that together hold every row of some versions of one tablet. Immutable and thread-safe.
@@ -27,6 +36,7 @@ public final class Rowset implements SegmentHolder {
     private final boolean predatesPurge;
     private final boolean isUnmergeable;
     private final boolean isCombined;
+    private final int deferredSegmentCount;
 
     /// @param loadTransactionId the transaction of unmerged segments, which hold one version; null for merged ones
     public Rowset(VersionSet versions, @Nullable TransactionId loadTransactionId, List<StoredSegment> segments) {
@@ -36,7 +46,8 @@ public final class Rowset implements SegmentHolder {
                 segments,
                 /* predatesPurge= */ false,
                 /* isUnmergeable= */ false,
-                /* isCombined= */ false);
+                /* isCombined= */ false,
+                /* deferredSegmentCount= */ 0);
     }
 
     private Rowset(
@@ -45,7 +56,8 @@ public final class Rowset implements SegmentHolder {
             List<StoredSegment> segments,
             boolean predatesPurge,
             boolean isUnmergeable,
-            boolean isCombined) {
+            boolean isCombined,
+            int deferredSegmentCount) {
 
         checkArgument(!versions.isEmpty() && !segments.isEmpty(), "Empty rowset with versions=%s", versions);
         this.versions = versions;
@@ -59,6 +71,7 @@ public final class Rowset implements SegmentHolder {
         this.predatesPurge = predatesPurge;
         this.isUnmergeable = isUnmergeable;
         this.isCombined = isCombined;
+        this.deferredSegmentCount = deferredSegmentCount;
     }
 
     public static long sumSizeBytes(Collection<Rowset> rowsets) {
@@ -90,23 +103,75 @@ public final class Rowset implements SegmentHolder {
         return sizeBytes / segments.size();
     }
 
-    /// Returns the visible rows of each segment. It blocks to read the footers that are not cached.
+    /// Returns the visible rows of each segment, or of each member of a pack. It blocks to read the footers that are
+    /// not cached.
     public List<SegmentSelection> openSegments() {
-        return openSegments(_ -> {});
+        return openSegments(List.of(), _ -> {});
     }
 
-    /// Opens one of [#getSegments]. It blocks unless the footer is cached.
+    /// Opens one of [#getSegments], which must not be a pack. It blocks unless the footer is cached.
     public SegmentSelection openSegment(int index) {
         return new SegmentSelection(segments.get(index).openCached(this::readFooter, _ -> {}), versions);
     }
 
-    /// See [TabletSnapshot#openSegments(LongConsumer)].
-    List<SegmentSelection> openSegments(LongConsumer addBytes) {
+    /// See [TabletSnapshot#openSegments(List, LongConsumer)].
+    List<SegmentSelection> openSegments(List<KeyRange> ranges, LongConsumer addBytes) {
+        if (isPack()) {
+            return openMembers(ranges, addBytes);
+        }
         List<SegmentSelection> opened = new ArrayList<>(segments.size());
         for (StoredSegment segment : segments) {
             opened.add(new SegmentSelection(segment.openCached(this::readFooter, addBytes), versions));
         }
         return opened;
+    }
+
+    private List<SegmentSelection> openMembers(List<KeyRange> ranges, LongConsumer addBytes) {
+        StoredPack pack = segments.getFirst().openPack(addBytes);
+        BitSet indexes = pack.directory().selectPages(ranges);
+        List<SegmentSelection> opened = new ArrayList<>(indexes.cardinality());
+        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+            PackDirectory.Page page = pack.directory().getPages().get(index);
+            if (versions.contains(page.version())) {
+                Segment member = pack.segments()
+                        .get(index)
+                        .openCached(
+                                stored -> Segment.open(stored).bindVersion(page.version(), page.transactionId()),
+                                addBytes);
+                opened.add(new SegmentSelection(member, VersionSet.of(page.version())));
+            }
+        }
+        return opened;
+    }
+
+    /// Returns a rowset for each visible version of a pack that is in `selected`, ascending. It may block.
+    ///
+    /// Their segments have no fingerprints, so they must not be installed.
+    public List<Rowset> listPackedLoads(VersionSet selected) {
+        StoredPack pack = segments.getFirst().openPack(_ -> {});
+        Map<Long, List<StoredSegment>> segmentsByVersion = new TreeMap<>();
+        Map<Long, TransactionId> transactionIds = new HashMap<>();
+        for (int index = 0; index < pack.segments().size(); index++) {
+            PackDirectory.Page page = pack.directory().getPages().get(index);
+            if (versions.contains(page.version()) && selected.contains(page.version())) {
+                transactionIds.put(page.version(), page.transactionId());
+                segmentsByVersion
+                        .computeIfAbsent(page.version(), _ -> new ArrayList<>())
+                        .add(pack.segments().get(index));
+            }
+        }
+        List<Rowset> loads = new ArrayList<>();
+        segmentsByVersion.forEach((version, members) ->
+                loads.add(new Rowset(VersionSet.of(version), transactionIds.get(version), members)));
+        return loads;
+    }
+
+    /// Returns whether this is a pack with a page that is not visible, of a load that satisfies `filter`. It may block.
+    public boolean hasHiddenPage(Predicate<TransactionId> filter) {
+        return isPack()
+                && Iterables.any(
+                        segments.getFirst().openPack(_ -> {}).directory().getPages(),
+                        page -> !versions.contains(page.version()) && filter.test(page.transactionId()));
     }
 
     /// Returns the transaction and the total row count of each visible version, ascending. It blocks.
@@ -120,7 +185,14 @@ public final class Rowset implements SegmentHolder {
     }
 
     public Rowset markPredatingPurge() {
-        return new Rowset(versions, loadTransactionId, segments, /* predatesPurge= */ true, isUnmergeable, isCombined);
+        return new Rowset(
+                versions,
+                loadTransactionId,
+                segments,
+                /* predatesPurge= */ true,
+                isUnmergeable,
+                isCombined,
+                deferredSegmentCount);
     }
 
     /// Returns whether merging its segments would fail or multiply their size, so that compaction skips them.
@@ -129,7 +201,8 @@ public final class Rowset implements SegmentHolder {
     }
 
     public Rowset withUnmergeable(boolean unmergeable) {
-        return new Rowset(versions, loadTransactionId, segments, predatesPurge, unmergeable, isCombined);
+        return new Rowset(
+                versions, loadTransactionId, segments, predatesPurge, unmergeable, isCombined, deferredSegmentCount);
     }
 
     /// Returns whether its segments are [combined][Segment#isCombined], so that it is visible for all its versions or
@@ -139,11 +212,32 @@ public final class Rowset implements SegmentHolder {
     }
 
     public Rowset withCombined(boolean combined) {
-        return new Rowset(versions, loadTransactionId, segments, predatesPurge, isUnmergeable, combined);
+        return new Rowset(
+                versions, loadTransactionId, segments, predatesPurge, isUnmergeable, combined, deferredSegmentCount);
+    }
+
+    /// Returns whether it holds large loads whose merge waits, because a rewrite may make it unnecessary.
+    public boolean isDeferred() {
+        return deferredSegmentCount > 0;
+    }
+
+    /// Returns whether its one segment is a [pack][PackDirectory], whose members are those of several loads.
+    public boolean isPack() {
+        return isDeferred() && loadTransactionId == null;
+    }
+
+    /// Returns the number of load segments if it [#isDeferred], and otherwise 0.
+    public int getDeferredSegmentCount() {
+        return deferredSegmentCount;
+    }
+
+    public Rowset withDeferredSegmentCount(int count) {
+        return new Rowset(versions, loadTransactionId, segments, predatesPurge, isUnmergeable, isCombined, count);
     }
 
     public Rowset withSegments(List<StoredSegment> copies) {
-        return new Rowset(versions, loadTransactionId, copies, predatesPurge, isUnmergeable, isCombined);
+        return new Rowset(
+                versions, loadTransactionId, copies, predatesPurge, isUnmergeable, isCombined, deferredSegmentCount);
     }
 
     public Rowset withVersions(VersionSet visibleVersions) {
@@ -151,7 +245,14 @@ public final class Rowset implements SegmentHolder {
                 !isCombined || visibleVersions.equals(versions), "Cannot divide the combined versions=%s", versions);
         return visibleVersions.equals(versions)
                 ? this
-                : new Rowset(visibleVersions, loadTransactionId, segments, predatesPurge, isUnmergeable, isCombined);
+                : new Rowset(
+                        visibleVersions,
+                        loadTransactionId,
+                        segments,
+                        predatesPurge,
+                        isUnmergeable,
+                        isCombined,
+                        deferredSegmentCount);
     }
 
     private Segment readFooter(StoredSegment stored) {

@@ -35,7 +35,7 @@ public final class SegmentCounts {
 
     private void addSegments(Rowset rowset, int sign) {
         int index = classifier.apply(rowset).ordinal();
-        counts[index] += sign * rowset.getSegmentCount();
+        counts[index] += sign * (rowset.isDeferred() ? rowset.getDeferredSegmentCount() : rowset.getSegmentCount());
         sizesBytes[index] += sign * rowset.getSizeBytes();
     }
 }

@@ -8,6 +8,8 @@ public enum SizeClass {
     MEDIUM,
     /// Several row groups, of which a narrow key range reads one.
     LARGE,
+    /// Loads in pack files, of any size. They are neither limited nor merged while they are new.
+    DEFERRED,
     /// Never merged, except to combine rows.
     FINAL
 }

@@ -3,6 +3,7 @@ package io.cinder.storage.replica;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Workers;
+import io.cinder.storage.segment.KeyRange;
 import io.cinder.storage.segment.SegmentSelection;
 import java.util.List;
 import java.util.Optional;
@@ -14,15 +15,17 @@ public interface TabletSnapshot extends AutoCloseable {
     List<SegmentSelection> openSegments();
 
     /// Like [#openSegments()], and passes the memory of each footer that it adds to the heap to `addBytes`.
-    default List<SegmentSelection> openSegments(LongConsumer addBytes) {
+    ///
+    /// @param ranges it may leave out the segments that have no value in one of these
+    default List<SegmentSelection> openSegments(List<KeyRange> ranges, LongConsumer addBytes) {
         return openSegments();
     }
 
-    /// Like [#openSegments(LongConsumer)], and the only way to read a key table. Its selections have masks, which hide
-    /// the
-    /// rows that do not win their keys. The caller still applies the removals of `scope`.
-    default List<SegmentSelection> openVisibleSegments(SnapshotScope scope, LongConsumer addBytes) {
-        return openSegments(addBytes);
+    /// Like [#openSegments(List, LongConsumer)], and the only way to read a key table. Its selections have masks, which
+    /// hide the rows that do not win their keys. The caller still applies the removals of `scope`.
+    default List<SegmentSelection> openVisibleSegments(
+            SnapshotScope scope, List<KeyRange> ranges, LongConsumer addBytes) {
+        return openSegments(ranges, addBytes);
     }
 
     /// Returns the workers of the disk with its oldest rowset. In these, a read that hangs delays no other disk.

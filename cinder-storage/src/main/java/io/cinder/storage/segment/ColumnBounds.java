@@ -35,14 +35,17 @@ public record ColumnBounds(long min, long max, boolean hasNull) {
     /// Returns the entry at `columnIndex` of a section's `header`, or null if that column has no bounds.
     static @Nullable ColumnBounds find(byte[] header, int columnIndex) {
         var input = new ByteReader(header, 0);
-        for (int index = 0; ; index++) {
-            int flags = input.readByte();
-            long min = (flags & HAS_VALUE) == 0 ? EMPTY.min : input.readSignedVarint();
-            long max = (flags & HAS_VALUE) == 0 ? EMPTY.max : min + input.readVarint();
-            if (index == columnIndex) {
-                return flags == 0 ? null : new ColumnBounds(min, max, (flags & HAS_NULL) != 0);
-            }
+        for (int index = 0; index < columnIndex; index++) {
+            var _ = read(input);
         }
+        return read(input);
+    }
+
+    static @Nullable ColumnBounds read(ByteReader input) {
+        int flags = input.readByte();
+        long min = (flags & HAS_VALUE) == 0 ? EMPTY.min : input.readSignedVarint();
+        long max = (flags & HAS_VALUE) == 0 ? EMPTY.max : min + input.readVarint();
+        return flags == 0 ? null : new ColumnBounds(min, max, (flags & HAS_NULL) != 0);
     }
 
     public boolean hasValue() {

@@ -14,6 +14,11 @@ public record KeyRange(int columnId, byte @Nullable [] lower, byte @Nullable [] 
         return new KeyRange(column.id(), SortKey.encodeValue(bounds, 0), SortKey.encodeValue(bounds, 1));
     }
 
+    boolean containsBounds(ColumnBounds bounds) {
+        return (lower == null || SortKey.decodeLong(lower) <= bounds.min())
+                && (upper == null || bounds.max() <= SortKey.decodeLong(upper));
+    }
+
     boolean overlapsBounds(ColumnBounds bounds) {
         return bounds.overlapsRange(
                 lower == null ? Long.MIN_VALUE : SortKey.decodeLong(lower),

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /// An open segment: rows in sort key order, column by column. Immutable and thread-safe.
@@ -131,23 +132,35 @@ public final class Segment {
 
     /// Returns the bounds of all rows, whatever their versions, or null if the footer has none for that column.
     public @Nullable ColumnBounds findBounds(int columnId) {
-        SegmentSection section = footer.findSection(SegmentSection.COLUMN_BOUNDS);
-        int columnIndex = section == null ? -1 : footer.findColumnIndex(columnId);
-        return section == null || columnIndex < 0 ? null : ColumnBounds.find(section.header(), columnIndex);
+        return footer.findBounds(columnId);
+    }
+
+    /// Decodes the directory if the segment is a pack, whose rows are in its members.
+    public @Nullable PackDirectory findPackDirectory() {
+        return footer.findSection(SegmentSection.PACK_MEMBERS) == null ? null : new PackDirectory(source, footer);
     }
 
     /// Returns the row groups whose column bounds and sort key bounds overlap all of `ranges`.
     public BitSet selectRowGroups(List<KeyRange> ranges) {
         var rowGroups = new BitSet();
-        rowGroups.set(0, getRowGroupCount());
+        if (overlapsRanges(ranges)) {
+            rowGroups.set(0, getRowGroupCount());
+            for (KeyRange range : ranges) {
+                footer.keyBounds().excludeRowGroups(range, rowGroups);
+            }
+        }
+        return rowGroups;
+    }
+
+    /// Returns false if the column bounds exclude one of `ranges`.
+    public boolean overlapsRanges(List<KeyRange> ranges) {
         for (KeyRange range : ranges) {
             ColumnBounds bounds = findBounds(range.columnId());
             if (bounds != null && !range.overlapsBounds(bounds)) {
-                return new BitSet();
+                return false;
             }
-            footer.keyBounds().excludeRowGroups(range, rowGroups);
         }
-        return rowGroups;
+        return true;
     }
 
     /// Returns the columns of the hash index, or none.
@@ -232,6 +245,7 @@ public final class Segment {
                 offset += length;
             }
         }
+        Optional.ofNullable(findPackDirectory()).ifPresent(PackDirectory::verifyMembers);
     }
 
     private ChunkBytes readChunkBytes(int rowGroupIndex, int fromColumn, int toColumn) {

@@ -96,6 +96,13 @@ record SegmentFooter(
         return null;
     }
 
+    @Nullable
+    ColumnBounds findBounds(int columnId) {
+        SegmentSection section = findSection(SegmentSection.COLUMN_BOUNDS);
+        int columnIndex = section == null ? -1 : findColumnIndex(columnId);
+        return section == null || columnIndex < 0 ? null : ColumnBounds.find(section.header(), columnIndex);
+    }
+
     long getSectionPagesOffset() {
         return getHashIndexOffset() + hashIndex.getSizeBytes();
     }

@@ -34,7 +34,7 @@ import java.util.zip.CRC32C;
 /// |---|---|---|
 /// | 1 | With a tablet per bucket | Also no [KeyBounds], [HashKeyIndex] or `IndexDirectory`; only the tablet's bucket |
 /// | 2 | With shared tablets | No `hasOnlyTabletBucket`, no pages and no required section |
-/// | 3 | With a [MergeRule] other than `APPEND`, which needs feature level 4 | |
+/// | 3 | With a [MergeRule] other than `APPEND`, and [packs][PackDirectory]; both need feature level 4 | |
 ///
 /// A segment names no tablet or transaction, so a loader encodes while its transaction and partitions are created.
 ///
@@ -76,6 +76,16 @@ final class SegmentFormat {
     /// Returns whether the segments of `schema` have version 1.
     static boolean usesFirstVersion(TableSchema schema) {
         return selectVersion(schema) == SINGLE_BUCKET_VERSION;
+    }
+
+    /// Appends the checksum of the footer that starts at `footerStart`, and the trailer.
+    static void finishFooter(int footerStart, int formatVersion, ByteWriter output) {
+        output.writeChecksum(footerStart);
+        int trailerStart = output.getPosition();
+        output.writeInt(trailerStart - footerStart);
+        output.writeInt(formatVersion);
+        output.writeInt(MAGIC);
+        output.writeChecksum(trailerStart);
     }
 
     static int computeChecksum(byte[] bytes, int offset, int length) {

@@ -27,11 +27,16 @@ record SegmentSection(int type, int[] pageLengths, byte[] header) {
     /// Its header is a [ResolutionStamp].
     static final int RESOLUTION_STAMP = 4;
 
+    /// Makes the segment a pack; see [PackDirectory], also for the next type.
+    static final int PACK_MEMBERS = 21;
+
+    static final int MEMBER_BOUNDS = 22;
+
     private static final int[] NO_PAGES = {};
 
     static SegmentSection read(ByteReader footer) {
         int type = footer.readCount();
-        if (isRequired(type) && type != COMBINED_VERSIONS && type != KEY_INDEX) {
+        if (isRequired(type) && type != COMBINED_VERSIONS && type != KEY_INDEX && type != PACK_MEMBERS) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED_FORMAT_VERSION,
                     "Cannot read a segment with the required sectionType=" + type);

@@ -164,13 +164,7 @@ final class SegmentWriter {
                     section.type());
             section.write(output);
         }
-        output.writeChecksum(footerStart);
-
-        int trailerStart = output.getPosition();
-        output.writeInt(trailerStart - footerStart);
-        output.writeInt(formatVersion);
-        output.writeInt(SegmentFormat.MAGIC);
-        output.writeChecksum(trailerStart);
+        SegmentFormat.finishFooter(footerStart, formatVersion, output);
     }
 
     /// Ends a row group with the chunk of the [KeyIndex], and returns its length.

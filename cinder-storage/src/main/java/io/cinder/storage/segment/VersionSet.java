@@ -76,6 +76,14 @@ public final class VersionSet {
         return true;
     }
 
+    public long countVersions() {
+        long count = 0;
+        for (int index = 0; index < bounds.length; index += 2) {
+            count += bounds[index + 1] - bounds[index];
+        }
+        return count;
+    }
+
     /// Returns the largest V for which the set holds 1 through V, or 0.
     public long getContiguousVersion() {
         return contains(1) ? bounds[1] - 1 : 0;

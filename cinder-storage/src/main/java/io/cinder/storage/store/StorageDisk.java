@@ -15,6 +15,7 @@ import io.cinder.storage.file.FileConfig;
 import io.cinder.storage.file.FileTable;
 import io.cinder.storage.file.FooterCache;
 import io.cinder.storage.file.SegmentFileWriter;
+import io.cinder.storage.log.PackWriter;
 import io.cinder.storage.log.PendingSegmentWriter;
 import io.cinder.storage.log.SegmentLog;
 import io.cinder.storage.segment.SnapshotPositions;
@@ -42,6 +43,7 @@ public final class StorageDisk {
     private final DataDirectory directory;
     private final DiskMonitor monitor;
     private final SegmentLog log;
+    private final PackWriter packWriter;
     private final PendingSegmentWriter pendingWriter;
     private final Set<Cancellable> runningTasks = new LinkedHashSet<>();
     private State state = State.UNRECOVERED;
@@ -63,7 +65,8 @@ public final class StorageDisk {
         directory = new DataDirectory(index, environment, config, footers);
         monitor = new DiskMonitor(name, environment, directory.getFileTable());
         log = new SegmentLog(environment, directory, monitor, config, logQueuePool);
-        pendingWriter = new PendingSegmentWriter(environment, directory, monitor, log, config, logQueuePool);
+        packWriter = new PackWriter(environment, directory, monitor, config, logQueuePool);
+        pendingWriter = new PendingSegmentWriter(log, packWriter);
     }
 
     /// Returns its position among the node's disks, which may differ after a restart.
@@ -94,6 +97,10 @@ public final class StorageDisk {
 
     public SegmentLog getLog() {
         return log;
+    }
+
+    public PackWriter getPackWriter() {
+        return packWriter;
     }
 
     public PendingSegmentWriter getPendingWriter() {

@@ -15,23 +15,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-class PartFileTest {
-    /// Two such segments exceed `minPartFileBytes`.
+class PackFileTest {
+    /// Two such segments exceed `minPackedBytes`.
     private static final int SEGMENT_ROW_COUNT = 200;
 
-    private final StorageCluster cluster = new StorageCluster(1, StorageCluster.PART_FILE_CONFIG, 1);
+    private final StorageCluster cluster = new StorageCluster(1, StorageCluster.PACK_CONFIG, 1);
     private final Simulation simulation = cluster.simulation;
 
     @Test
-    void keepsLargeSegmentsInTheFileOfTheirPrepare() {
+    void keepsLargeSegmentsInTheirPackFile() {
         StorageCluster.Load load = beginLargeLoad(cluster);
         cluster.prepareLoad(load, ALL_NODES);
-        List<String> partFiles = listDataFiles(cluster, ".part");
+        List<String> packFiles = listDataFiles(cluster, ".pack");
 
         cluster.commitLoad(load);
         simulation.runFor(Duration.ofSeconds(20));
 
-        assertThat(partFiles).hasSize(1).isEqualTo(listDataFiles(cluster, ".part"));
+        assertThat(packFiles).hasSize(1).isEqualTo(listDataFiles(cluster, ".pack"));
         assertThat(listDataFiles(cluster, ".segments")).isEmpty();
         cluster.assertReadsAreExact(ALL_NODES);
     }
@@ -45,7 +45,7 @@ class PartFileTest {
         cluster.prepareLoad(load, 0);
 
         simulation.await(first);
-        assertThat(listDataFiles(cluster, ".part")).hasSize(1);
+        assertThat(listDataFiles(cluster, ".pack")).hasSize(1);
     }
 
     @Test
@@ -55,7 +55,7 @@ class PartFileTest {
 
         cluster.coordinator.abortTransaction(load.transactionId());
 
-        simulation.runUntil(() -> listDataFiles(cluster, ".part").isEmpty(), Duration.ofSeconds(10));
+        simulation.runUntil(() -> listDataFiles(cluster, ".pack").isEmpty(), Duration.ofSeconds(10));
     }
 
     @Test
@@ -66,14 +66,14 @@ class PartFileTest {
 
         cluster.prepareLoad(beginLargeLoad(cluster), 0);
 
-        assertThat(listDataFiles(cluster, ".part")).isEmpty();
+        assertThat(listDataFiles(cluster, ".pack")).isEmpty();
     }
 
     /// The one node that has the rows loses power right after its confirmation.
     @ParameterizedTest
     @MethodSource("listSeeds")
     void keepsConfirmedPartThroughPowerLoss(int seed) {
-        var seeded = new StorageCluster(seed, StorageCluster.PART_FILE_CONFIG, 1);
+        var seeded = new StorageCluster(seed, StorageCluster.PACK_CONFIG, 1);
         StorageCluster.Load load = beginLargeLoad(seeded);
         seeded.prepareLoad(load, 0);
         seeded.commitLoad(load);
@@ -88,7 +88,7 @@ class PartFileTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void confirmsOnlyDurableRowsAfterInterruptedWrite(int seed) {
-        var seeded = new StorageCluster(seed, StorageCluster.PART_FILE_CONFIG, 1);
+        var seeded = new StorageCluster(seed, StorageCluster.PACK_CONFIG, 1);
         StorageCluster.Load load = beginLargeLoad(seeded);
         SimulatedProcess node = seeded.getNode(0);
         if (seed % 2 == 0) {

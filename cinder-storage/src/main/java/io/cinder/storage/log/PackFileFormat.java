@@ -8,8 +8,9 @@ import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.storage.file.DataFile;
-import io.cinder.storage.file.FileKind;
 import io.cinder.storage.file.StoredSegment;
+import io.cinder.storage.segment.PackDirectory;
+import io.cinder.storage.segment.PackEncoder;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSource;
 import java.io.IOException;
@@ -18,49 +19,55 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// Part file, format version 1: the large segments that one prepare had for one tablet. Integers are big-endian.
+/// Pack file, format version 1: the large segments that the loads of one tablet have written. Integers are big-endian.
 ///
-///     File   := (Header segment:byte{sizeBytes})*
+///     File   := Page* directory?
+///     Page   := Header segment:byte{sizeBytes} padding pageChecksum
 ///     Header := magic:int32 formatVersion:int32 transactionId:int64 tabletId:int64 segmentIndex:int32 rowCount:int32
 ///               sizeBytes:int32 fingerprint:int64 checksum:int32 (CRC32C of the preceding bytes of the header)
 ///
-/// The file is written once, and its segments stay in it after their commit. Only a start whose checkpoint does not
-/// refer to the file reads the headers. The first invalid header or segment then ends the file.
-final class PartFileFormat {
+/// [PackDirectory] specifies the rest, with which the whole file is one segment. Only a start reads the headers, and
+/// only those of the pages that its checkpoint does not cover. The first invalid header or segment then ends the file;
+/// nothing is appended to a file after a failed write or a restart.
+final class PackFileFormat {
     private static final int MAGIC = 0x434e5350; // "CNSP"
     private static final int FORMAT_VERSION = 1;
-    private static final int HEADER_BYTES = FileKind.PART.getSegmentHeaderBytes();
+    private static final int HEADER_BYTES = PackDirectory.PAGE_HEADER_BYTES;
 
-    private PartFileFormat() {}
+    private PackFileFormat() {}
 
-    /// Writes `segments` to the empty `file`, without syncing it. It blocks.
-    static List<LoggedSegment> writeSegments(DataFile file, PartId part, List<Prepare.PendingSegment> segments)
-            throws IOException {
+    /// Appends a page for each segment of `writes`, without syncing `file`. It blocks.
+    static List<LoggedSegment> appendPages(DataFile file, List<PackWriter.Write> writes) throws IOException {
         List<LoggedSegment> written = new ArrayList<>();
         List<ByteBuffer> sources = new ArrayList<>();
-        long offset = 0;
-        for (Prepare.PendingSegment segment : segments) {
-            var stored = StoredSegment.ofContents(file, offset + HEADER_BYTES, SegmentSource.of(segment.bytes()));
-            written.add(new LoggedSegment(part, segment.segmentIndex(), segment.rowCount(), stored));
-            sources.add(encodeHeader(written.getLast()));
-            sources.add(segment.bytes().duplicate());
-            offset += HEADER_BYTES + stored.getSizeBytes();
+        long offset = file.getSizeBytes() + HEADER_BYTES;
+        for (PackWriter.Write write : writes) {
+            for (Prepare.PendingSegment segment : write.segments) {
+                var stored = StoredSegment.ofContents(file, offset, SegmentSource.of(segment.bytes()));
+                written.add(new LoggedSegment(write.part, segment.segmentIndex(), segment.rowCount(), stored));
+                ByteBuffer header = encodeHeader(written.getLast());
+                sources.add(header);
+                sources.add(segment.bytes().duplicate());
+                sources.add(PackEncoder.encodePageEnd(offset, header, segment.bytes()));
+                offset += PackDirectory.computePageLength(offset, stored.getSizeBytes());
+            }
         }
         file.appendUncached(sources.toArray(ByteBuffer[]::new));
         return written;
     }
 
-    /// Returns the intact segments at the start of `file`. It blocks.
-    static List<LoggedSegment> readSegments(DataFile file) {
+    /// Returns the segments of the intact pages from `startOffset` on. It blocks.
+    static List<LoggedSegment> readPages(DataFile file, long startOffset) {
         List<LoggedSegment> segments = new ArrayList<>();
-        long offset = 0;
+        long offset = startOffset;
         while (offset + HEADER_BYTES <= file.getSizeBytes()) {
             LoggedSegment segment = decodeHeader(file, offset);
             if (segment == null || !isIntact(segment.stored())) {
                 break;
             }
             segments.add(segment);
-            offset += HEADER_BYTES + segment.stored().getSizeBytes();
+            offset += PackDirectory.computePageLength(
+                    offset + HEADER_BYTES, segment.stored().getSizeBytes());
         }
         return segments;
     }

@@ -1,0 +1,130 @@
+package io.cinder.storage.compaction;
+
+import com.google.common.collect.Iterables;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.replica.SegmentCounts;
+import io.cinder.storage.replica.SizeClass;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// Decides when the deferred rowsets of one replica are merged. It belongs to the event loop.
+///
+/// A finished partition is rewritten by bucket, so an earlier merge of its large loads is wasted unless queries gain
+/// from it. A *pass* merges all deferred rowsets that the replica has at its start, which is the earliest of:
+///
+/// - Scans have spent as much on the number of segments as the pass costs. So the two together cost at most twice as
+///   much as the best choice for those scans.
+/// - The replica has had such rowsets for [CompactionConfig#getDeferral].
+/// - They have so many segments that their footers would take too much of a scan's memory.
+/// - An operator asks for it.
+final class DeferredMerges {
+    /// A scan spends as much CPU time on one further segment as a merge spends on this many bytes.
+    private static final long SEGMENT_SCAN_COST_BYTES = 4 << 10;
+
+    /// In multiples of `activeSegmentCount`. By default, that is 16,384 segments with about 20 MB of footers.
+    private static final int MAX_COUNT_RATIO = 256;
+
+    private final Replica replica;
+    private final CompactionConfig config;
+
+    /// The running pass merges the rowsets that start at or before this version.
+    private long passVersion;
+
+    private long passStartNanos;
+    private long startNanos;
+    private long startScanCount;
+
+    DeferredMerges(Replica replica, CompactionConfig config, long nowNanos) {
+        this.replica = replica;
+        this.config = config;
+        restartDeferral(nowNanos);
+    }
+
+    /// Returns false if an idle replica may keep its deferred segments, because they are few.
+    static boolean needsPass(Replica replica, CompactionConfig config) {
+        SegmentCounts counts = replica.getSegmentCounts();
+        int deferredCount = counts.getCount(SizeClass.DEFERRED);
+        return deferredCount > 0
+                && (deferredCount + CompactionPolicy.countUnmerged(counts) > config.idleSegmentCount()
+                        || Iterables.any(replica.getRowsets(), Rowset::isPack));
+    }
+
+    boolean isPassRunning() {
+        return passVersion > 0;
+    }
+
+    /// Starts or ends a pass.
+    ///
+    /// @param schema null for a replica that is removed
+    /// @param isIdle whether the loads have paused; otherwise, scans start only a pass with a wide merge
+    /// @param delayRatio above 1 for the replicas that should rather fetch the results of a peer
+    void updatePass(@Nullable TableSchema schema, boolean isIdle, double delayRatio, long nowNanos) {
+        if (isPassRunning() && !Iterables.any(replica.getRowsets(), this::belongsToPass)) {
+            passVersion = 0;
+            restartDeferral(nowNanos);
+        }
+        if (schema == null || !needsPass(replica, config)) {
+            restartDeferral(nowNanos);
+            return;
+        }
+        SegmentCounts counts = replica.getSegmentCounts();
+        int segmentCount = counts.getCount(SizeClass.DEFERRED);
+        long scanCostBytes = (replica.getDeferredScanCount() - startScanCount) * SEGMENT_SCAN_COST_BYTES;
+        boolean isDue = (scanCostBytes >= counts.getSizeBytes(SizeClass.DEFERRED)
+                        && (isIdle || segmentCount > config.activeSegmentCount()))
+                || nowNanos - startNanos
+                        >= delayRatio * config.getDeferral(schema).toNanos()
+                || segmentCount >= delayRatio * MAX_COUNT_RATIO * config.activeSegmentCount();
+        if (isDue && !isPassRunning()) {
+            startPass(nowNanos);
+        }
+    }
+
+    void startPass(long nowNanos) {
+        if (needsPass(replica, config)) {
+            passVersion = replica.getPublishedVersion();
+            passStartNanos = nowNanos;
+        }
+    }
+
+    /// Returns the inputs of the next merge of the running pass, oldest first, or nothing.
+    ///
+    /// @param unavailable the inputs of running merges
+    /// @param maxStartNanos a later pass selects nothing yet, so that a peer's claims arrive first
+    List<Rowset> selectInputs(List<Rowset> rowsets, Set<Rowset> unavailable, long maxStartNanos) {
+        List<Rowset> inputs = new ArrayList<>();
+        if (isPassRunning() && passStartNanos - maxStartNanos <= 0) {
+            List<Rowset> available = rowsets.stream()
+                    .filter(rowset -> belongsToPass(rowset) && !unavailable.contains(rowset))
+                    .sorted(Comparator.comparingLong(
+                            rowset -> rowset.getVersions().getMinVersion()))
+                    .toList();
+            int segmentCount = 0;
+            long sizeBytes = 0;
+            for (Rowset rowset : available) {
+                segmentCount += rowset.getDeferredSegmentCount();
+                sizeBytes += rowset.getSizeBytes();
+                if (!inputs.isEmpty() && (segmentCount > config.maxFanIn() || sizeBytes > config.maxMergeBytes())) {
+                    break;
+                }
+                inputs.add(rowset);
+            }
+        }
+        return inputs;
+    }
+
+    private boolean belongsToPass(Rowset rowset) {
+        return config.classifyRowset(rowset) == SizeClass.DEFERRED
+                && rowset.getVersions().getMinVersion() <= passVersion;
+    }
+
+    private void restartDeferral(long nowNanos) {
+        startNanos = nowNanos;
+        startScanCount = replica.getDeferredScanCount();
+    }
+}
