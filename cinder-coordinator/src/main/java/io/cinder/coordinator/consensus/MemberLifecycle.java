@@ -41,6 +41,9 @@ final class MemberLifecycle {
     private String waitReason = "Reading the data directory";
     private boolean probing;
 
+    /// Whether a peer has started since the last probes were sent.
+    private boolean hasNewPeer;
+
     MemberLifecycle(MemberContext context, ConsensusMetrics metrics) {
         this.context = context;
         this.metrics = metrics;
@@ -116,6 +119,7 @@ final class MemberLifecycle {
 
     private void probePeers(MemberStorage current) {
         probing = true;
+        hasNewPeer = false;
         Futures.addCallback(
                 prober.probePeers(current.getStatus()),
                 context.getScheduler(),
@@ -123,9 +127,17 @@ final class MemberLifecycle {
                     probing = false;
                     if (current.equals(storage)) {
                         applyRestartRule(current, replies, /* diskCurrent= */ false);
+                        probeNewPeer(current);
                     }
                 },
                 this::handleFailure);
+    }
+
+    /// A waiting member asks again at once, so that it joins before the members that started with it elect a leader.
+    private void probeNewPeer(MemberStorage current) {
+        if (hasNewPeer && session == null && !probing && current.equals(storage)) {
+            probePeers(current);
+        }
     }
 
     private CompletableFuture<Empty> joinWithCurrentDisk() {
@@ -223,6 +235,7 @@ final class MemberLifecycle {
         try {
             if (mergeIncarnations(current, probe.cluster(), probe.incarnations())) {
                 current.syncChanges();
+                context.getScheduler().execute(() -> probeNewPeer(current));
             }
             return CompletableFuture.completedFuture(current.getStatus());
         } catch (IOException failure) {
@@ -271,6 +284,8 @@ final class MemberLifecycle {
                 startIncarnation(current);
             } else if (session != null) {
                 session.forgetMember(restarted);
+            } else {
+                hasNewPeer = true;
             }
         }
         return true;

@@ -149,9 +149,9 @@ class LeadershipTest {
 
         group.listFollowers().forEach(follower -> follower.process.resume());
         simulation.runUntil(() -> acknowledgedCount.get() == 20);
-        // The followers receive these entries in several chunks, and each advance of the commit index takes at most one
-        // sync.
-        assertThat(leader.process.getDisk().getSyncCount()).isBetween(initialSyncCount + 2, initialSyncCount + 9);
+        // The followers receive these entries in eight chunks. Each advance of the commit index takes one sync, except
+        // that two of them arrive during a running sync and share the next.
+        assertThat(leader.process.getDisk().getSyncCount()).isEqualTo(initialSyncCount + 8);
     }
 
     @Test

@@ -78,8 +78,6 @@ class QuorumTest {
 
     /// Requires that a write and a read wait with one voter less than a majority, and complete with that voter.
     private void assertQuorumIsMajority(SimulatedGroup group, List<Member> voters) {
-        // A member that is still joining needs answers from the paused ones, and so could not complete the quorum.
-        voters.forEach(group::waitUntilCaughtUp);
         Member leader = group.waitForLeader();
         List<Member> paused = voters.stream()
                 .filter(voter -> !voter.equals(leader))
