@@ -202,8 +202,7 @@ record ClusterState(
         handlers.addLeaderTask(_ -> unusedPartitionRemover);
         handlers.addLeaderTask(
                 term -> new ViewRepairPlanner(term, store, nodes, catalog, tablets, removals, viewPartitions));
-        handlers.addLeaderTask(
-                term -> new LabelSweeper(labels, catalog, term.environment().random()));
+        handlers.addLeaderTask(term -> new LabelSweeper(labels, catalog, term));
         handlers.addLeaderTask(_ -> nowMillis -> tabletRemover.planRemovals(
                 nowMillis - config.tabletRemovalDelay().toMillis()));
         handlers.addLeaderTask(_ -> LeaderTask.ofPages(nowMillis ->

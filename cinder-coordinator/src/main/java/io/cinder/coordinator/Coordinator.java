@@ -31,6 +31,7 @@ import io.cinder.protocol.publish.PollPublishes;
 import io.cinder.protocol.routine.ListRoutineTasks;
 import io.cinder.protocol.routine.PollRoutineTasks;
 import io.cinder.protocol.rpc.Rpc;
+import io.cinder.protocol.transaction.PushBatch;
 import io.cinder.protocol.transaction.ReserveTransaction;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
@@ -85,7 +86,8 @@ public final class Coordinator {
         this.polls = new PollService(
                 environment.scheduler(),
                 () -> Optional.ofNullable(state).map(ClusterState::feed),
-                config.assignmentPageSize());
+                config.assignmentPageSize(),
+                () -> leaderTerm != null && leaderTerm.getPushes().isBusy());
         this.probes = new ProbeService(environment.scheduler());
     }
 
@@ -112,8 +114,9 @@ public final class Coordinator {
             return polls.pollEvents(request);
         });
         rpc.registerHandler(
-                ReserveTransaction.class,
-                request -> getLeaderTerm().getReservations().reserveTransaction(request));
+                ReserveTransaction.class, request -> getLeaderTerm().getPushes().answerReservation(request));
+        rpc.registerHandler(
+                PushBatch.class, batch -> getLeaderTerm().getPushes().answerBatch(batch));
         rpc.registerHandler(
                 AssignTablets.class,
                 request -> getLeaderTerm().getFileLoadScheduler().assignTablets(request));
@@ -228,6 +231,13 @@ public final class Coordinator {
     }
 
     private final class LogListener implements StateMachine {
+        @Override
+        public void prepareEntry(byte[] entry) {
+            if (state != null) {
+                state.processor().prepareEntry(entry);
+            }
+        }
+
         @Override
         public Object applyEntry(long logIndex, byte[] entry) {
             try {

@@ -14,6 +14,7 @@ import java.time.Duration;
 /// @param publishFeedBytes the heap for recent publish events
 /// @param assignmentPageSize the replicas plus table columns after which a page of a node's assignments or events ends
 /// @param targetTabletBytes the mean tablet size in the last stripe of a partition at which another is added
+/// @param maxPushMessagesPerSecond the rate beyond which nodes batch the requests of their pushes
 public record CoordinatorConfig(
         Duration taskInterval,
         Duration nodeTimeout,
@@ -24,7 +25,8 @@ public record CoordinatorConfig(
         Duration snapshotRetention,
         int publishFeedBytes,
         int assignmentPageSize,
-        long targetTabletBytes) {
+        long targetTabletBytes,
+        int maxPushMessagesPerSecond) {
     public static final CoordinatorConfig DEFAULT = new CoordinatorConfig(
             // Half a heartbeat interval.
             Duration.ofMillis(250),
@@ -45,5 +47,7 @@ public record CoordinatorConfig(
             // About 60 KB, and a few milliseconds of the event loop.
             2_000,
             // Two sources then supply the tablets of 32 neighboring partitions in 5 minutes.
-            10_000_000_000L);
+            10_000_000_000L,
+            // A quarter of the thread that serves the sockets. At 20,000 pushes a second, 240 nodes then wait 24 ms.
+            8_000);
 }

@@ -31,6 +31,7 @@ import io.cinder.coordinator.replication.StripePlanner;
 import io.cinder.coordinator.routine.TaskAssigner;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.coordinator.transaction.OpenTransactionReporter;
+import io.cinder.coordinator.transaction.PushRequestService;
 import io.cinder.coordinator.transaction.ReservationService;
 import io.cinder.coordinator.upgrade.UpgradeFinalizer;
 import io.cinder.core.error.CinderException;
@@ -69,6 +70,7 @@ final class LeaderTerm {
     private final LeaderContext context;
     private final StatusReporter statusReporter;
     private final ReservationService reservations;
+    private final PushRequestService pushes;
     private final HeartbeatTracker heartbeats;
     private final PreparedPartRepairer preparedParts;
     private final SilentNodeTracker silentNodes;
@@ -97,6 +99,14 @@ final class LeaderTerm {
         this.context = new LeaderContext(environment, rpc, batcher, new YieldingExecutor(environment.scheduler()));
         this.reservations = new ReservationService(
                 environment.scheduler(), batcher, state.transactionCommands(), state.transactions());
+        this.pushes = new PushRequestService(
+                environment.scheduler(),
+                state.processor().getStore(),
+                batcher,
+                reservations,
+                state.labels(),
+                this::checkRunning,
+                config.maxPushMessagesPerSecond());
         this.heartbeats = new HeartbeatTracker(state.nodes());
         this.preparedParts = new PreparedPartRepairer(
                 environment.scheduler(), rpc, state.nodes(), state.tablets(), state.transactions(), heartbeats);
@@ -195,8 +205,8 @@ final class LeaderTerm {
         return fileLoadScheduler;
     }
 
-    ReservationService getReservations() {
-        return reservations;
+    PushRequestService getPushes() {
+        return pushes;
     }
 
     Heartbeat.Response recordHeartbeat(Heartbeat heartbeat, @Nullable Address relay) {

@@ -33,12 +33,15 @@ import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.routine.CreateRoutineLoad;
 import io.cinder.protocol.routine.OffsetRequest;
 import io.cinder.protocol.routine.RoutineLoadSpec;
+import io.cinder.protocol.transaction.BeginAndCommit;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CreatePartitions;
+import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.transaction.ReserveTransaction;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.transport.Address;
 import io.cinder.testkit.SimulatedProcess;
@@ -105,7 +108,8 @@ final class CoordinatorFixture {
                 Duration.ofSeconds(40),
                 30_000,
                 assignmentPageSize,
-                targetTabletBytes);
+                targetTabletBytes,
+                CoordinatorConfig.DEFAULT.maxPushMessagesPerSecond());
     }
 
     <R> R call(LeaderRequest<R> request) {
@@ -251,6 +255,25 @@ final class CoordinatorFixture {
         CommitTransaction commit = prepareLoad(table, label, partitionKey);
         assertThat(call(commit)).isInstanceOf(CommitTransaction.Committed.class);
         return commit;
+    }
+
+    /// Reserves an ID, and returns the only command of a push that has the rows of `template`.
+    BeginAndCommit reservePush(TableDescriptor table, String label, CommitTransaction template) {
+        BeginTransaction begin = createBegin(table, label);
+        ReserveTransaction.Response response = call(new ReserveTransaction(begin));
+        assertThat(response.isDeferred()).isTrue();
+        TransactionId id = ((BeginTransaction.Started) response.outcome()).transactionId();
+        return new BeginAndCommit(
+                new DeferredBegin(id, table.databaseId(), List.of(1), begin),
+                new CommitTransaction(
+                        id,
+                        table.id(),
+                        begin.label(),
+                        1,
+                        template.fingerprint(),
+                        template.counters(),
+                        template.tablets(),
+                        template.acknowledgements()));
     }
 
     static CommitTransaction acknowledgeBy(CommitTransaction commit, List<ScriptedNode> acknowledgers) {

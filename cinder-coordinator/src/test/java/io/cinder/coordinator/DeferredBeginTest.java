@@ -2,7 +2,6 @@ package io.cinder.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.ddl.AlterColumns;
@@ -11,9 +10,7 @@ import io.cinder.protocol.publish.ResolvePendingParts;
 import io.cinder.protocol.replica.PartId;
 import io.cinder.protocol.transaction.AbortTransaction;
 import io.cinder.protocol.transaction.BeginAndCommit;
-import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
-import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.ReserveTransaction;
 import io.cinder.protocol.twophase.BeginTwoPhase;
@@ -105,21 +102,7 @@ class DeferredBeginTest {
     }
 
     private BeginAndCommit reservePush(String label) {
-        BeginTransaction begin = cluster.createBegin(table, label);
-        ReserveTransaction.Response response = cluster.call(new ReserveTransaction(begin));
-        assertThat(response.isDeferred()).isTrue();
-        TransactionId id = ((BeginTransaction.Started) response.outcome()).transactionId();
-        return new BeginAndCommit(
-                new DeferredBegin(id, table.databaseId(), List.of(1), begin),
-                new CommitTransaction(
-                        id,
-                        table.id(),
-                        begin.label(),
-                        1,
-                        firstCommit.fingerprint(),
-                        firstCommit.counters(),
-                        firstCommit.tablets(),
-                        firstCommit.acknowledgements()));
+        return cluster.reservePush(table, label, firstCommit);
     }
 
     private boolean isClosed(BeginAndCommit push) {

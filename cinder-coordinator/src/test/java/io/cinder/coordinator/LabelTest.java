@@ -140,7 +140,10 @@ class LabelTest {
     @Test
     void keepsOnlyLabelOfFinishedLoadWhateverItsTabletCount() {
         TableDescriptor wideTable = cluster.createTable("wide", 64);
-        cluster.commitLoad(wideTable, "first", 0);
+        // The first index of the version history creates its counter.
+        for (int index = 0; index < 200; index++) {
+            cluster.commitLoad(wideTable, "first-" + index, 0);
+        }
         cluster.advanceSeconds(65);
         long initialRecordCount = cluster.group.getLeader().countRecords(Keyspace.values());
 

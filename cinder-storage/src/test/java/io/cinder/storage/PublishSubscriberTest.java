@@ -76,6 +76,20 @@ class PublishSubscriberTest {
     }
 
     @Test
+    void leavesBusyCoordinator() {
+        sources.getFirst().isBusy = true;
+        sources.getFirst().logIndex = 3;
+        simulation.runFor(ROUND_TRIP);
+        sources.forEach(source -> source.pollCount = 0);
+
+        sources.forEach(source -> source.logIndex = 9);
+        simulation.runFor(ROUND_DELAY);
+
+        assertThat(subscriber.getAppliedIndex()).isEqualTo(9);
+        assertThat(sources.getFirst().pollCount).isZero();
+    }
+
+    @Test
     void leavesStaleCoordinatorWithoutAnyReport() {
         sources.getLast().logIndex = 9;
 
@@ -114,6 +128,7 @@ class PublishSubscriberTest {
         final SimulatedProcess process;
         long logIndex = 1;
         int pollCount;
+        boolean isBusy;
 
         Source(String name) {
             process = simulation.addProcess(name);
@@ -131,7 +146,7 @@ class PublishSubscriberTest {
         private CompletableFuture<PollPublishes.Response> answerPoll(long afterIndex, long remainingMillis) {
             if (logIndex > afterIndex || remainingMillis == 0) {
                 return CompletableFuture.completedFuture(
-                        new PollPublishes.Events(Math.max(logIndex, afterIndex), List.of()));
+                        new PollPublishes.Events(Math.max(logIndex, afterIndex), List.of(), isBusy));
             }
             return Futures.completeAfter(process.getEnvironment().scheduler(), Duration.ofMillis(1))
                     .thenCompose(_ -> answerPoll(afterIndex, remainingMillis - 1));

@@ -42,8 +42,11 @@ final class CatalogBuilder {
     private final String databaseName = "control_plane_" + System.currentTimeMillis();
     private final NodeFleet fleet;
     private final int bucketCount;
+    private final int latePartitionCount;
 
-    CatalogBuilder(NodeFleet fleet, int bucketCount) {
+    /// @param latePartitionCount the earlier partitions in each of which a load touches one tablet
+    CatalogBuilder(NodeFleet fleet, int bucketCount, int latePartitionCount) {
+        this.latePartitionCount = latePartitionCount;
         this.fleet = fleet;
         this.bucketCount = bucketCount;
     }
@@ -66,15 +69,16 @@ final class CatalogBuilder {
                     false));
         }
         ReadSnapshot.Response metadata = fleet.callLeader(new ReadSnapshot(0, 0, List.of()));
-        int partitionCount = Math.ceilDiv(totalReplicaCount, tableCount * bucketCount * REPLICA_COUNT);
+        int partitionCount = Math.max(
+                latePartitionCount + 1, Math.ceilDiv(totalReplicaCount, tableCount * bucketCount * REPLICA_COUNT));
         return IntStream.range(0, tableCount)
                 .mapToObj(index -> requireNonNull(metadata.catalog()).getTable(databaseName, "table_" + index))
                 .map(table -> createTarget(table, createPartitions(table.id(), partitionCount), metadata))
                 .toList();
     }
 
-    /// Returns the last partition.
-    private PartitionDescriptor createPartitions(TableId tableId, int partitionCount) {
+    /// Returns the tablets that each load touches.
+    private List<TabletDescriptor> createPartitions(TableId tableId, int partitionCount) {
         var started = (BeginTransaction.Started)
                 fleet.callNode(0, node -> node.beginLoad(tableId, null)).join();
         List<PartitionDescriptor> partitions = new ArrayList<>();
@@ -88,14 +92,19 @@ final class CatalogBuilder {
                     .partitions());
         }
         fleet.callLeader(new AbortTransaction(started.transactionId(), "It only created partitions"));
-        return partitions.getLast();
+        List<TabletDescriptor> tablets = new ArrayList<>();
+        partitions
+                .subList(partitionCount - 1 - latePartitionCount, partitionCount - 1)
+                .forEach(partition -> tablets.add(partition.tablets().getFirst()));
+        tablets.addAll(partitions.getLast().tablets());
+        return tablets;
     }
 
     private LoadTarget createTarget(
-            TableDescriptor table, PartitionDescriptor partition, ReadSnapshot.Response metadata) {
+            TableDescriptor table, List<TabletDescriptor> tablets, ReadSnapshot.Response metadata) {
         List<TabletManifest> manifests = new ArrayList<>();
         Map<NodeId, BitSet> tabletIndexesByNode = new HashMap<>();
-        for (TabletDescriptor tablet : partition.tablets()) {
+        for (TabletDescriptor tablet : tablets) {
             tablet.replicaNodeIds()
                     .forEach(nodeId -> tabletIndexesByNode
                             .computeIfAbsent(nodeId, _ -> new BitSet())

@@ -31,9 +31,9 @@ public final class ControlTraffic {
 
     public record Samples(RequestSamples loads, RequestSamples snapshots) {}
 
-    public ControlTraffic(NodeFleet fleet, int tableCount, int bucketCount, int replicaCount) {
+    public ControlTraffic(NodeFleet fleet, int tableCount, int bucketCount, int latePartitionCount, int replicaCount) {
         this.fleet = fleet;
-        targets = new CatalogBuilder(fleet, bucketCount).createTables(tableCount, replicaCount);
+        targets = new CatalogBuilder(fleet, bucketCount, latePartitionCount).createTables(tableCount, replicaCount);
     }
 
     /// Runs loads and snapshots at fixed rates for as long as `action` runs.

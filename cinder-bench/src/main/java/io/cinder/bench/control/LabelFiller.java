@@ -42,7 +42,7 @@ public final class LabelFiller {
     private LabelFiller(NodeFleet fleet) {
         loader = fleet.callNode(0, node -> CompletableFuture.completedFuture(node.getIncarnation()))
                 .join();
-        target = new CatalogBuilder(fleet, 1)
+        target = new CatalogBuilder(fleet, 1, 0)
                 .createTables(1, FLEET_SIZE)
                 .getFirst()
                 .withoutTablets();

@@ -28,6 +28,8 @@ import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.transaction.PushClient;
+import io.cinder.protocol.transaction.PushRequest;
 import io.cinder.protocol.transaction.ReserveTransaction;
 import io.cinder.protocol.transport.Address;
 import io.cinder.protocol.transport.Transport;
@@ -53,12 +55,14 @@ final class LightweightNode implements PublishSubscriber.Applier {
     private static final long CAPACITY_BYTES = 1L << 40;
 
     private final NodeContext context;
+    private final PushClient pushClient;
     private final Map<TableId, Long> snapshotIndexes = new HashMap<>();
     private long requestCount;
     private int assignmentReadCount;
 
     private LightweightNode(NodeContext context) {
         this.context = context;
+        this.pushClient = new PushClient(context.environment().scheduler(), context.coordinator(), TIMEOUT);
     }
 
     static CompletableFuture<LightweightNode> start(
@@ -107,7 +111,10 @@ final class LightweightNode implements PublishSubscriber.Applier {
 
     /// Repeats a request that the leader refuses as overload, as the node's client would.
     <R> CompletableFuture<R> callLeader(LeaderRequest<R> request) {
-        return context.coordinator().call(request, TIMEOUT).exceptionallyCompose(failure -> {
+        CompletableFuture<R> response = request instanceof PushRequest<R> pushRequest
+                ? pushClient.callLeader(pushRequest)
+                : context.coordinator().call(request, TIMEOUT);
+        return response.exceptionallyCompose(failure -> {
             if (CinderException.from(failure).getCode() != ErrorCode.OVERLOADED) {
                 return CompletableFuture.failedFuture(failure);
             }

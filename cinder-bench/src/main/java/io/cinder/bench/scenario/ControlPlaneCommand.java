@@ -59,6 +59,12 @@ final class ControlPlaneCommand extends BaseCommand {
     @Option(names = "--buckets", paramLabel = "COUNT", description = "Tablets per load. Default: ${DEFAULT-VALUE}.")
     int bucketCount = 32;
 
+    @Option(
+            names = "--late-partitions",
+            paramLabel = "COUNT",
+            description = "Earlier partitions in which each load touches a tablet. Default: ${DEFAULT-VALUE}.")
+    int latePartitionCount;
+
     @Option(names = "--rate", paramLabel = "PER_SECOND", description = "Rate of loads. Default: ${DEFAULT-VALUE}.")
     int loadsPerSecond = 667;
 
@@ -111,6 +117,7 @@ final class ControlPlaneCommand extends BaseCommand {
                 IntStream.of(replicaCount, tableCount, bucketCount, loadsPerSecond)
                         .allMatch(value -> value > 0),
                 "--replicas, --tables, --buckets and --rate must be positive");
+        checkUsage(latePartitionCount >= 0, "--late-partitions=%s is negative", latePartitionCount);
         checkUsage(diskState != DiskState.OLD, "--disk must be own or empty");
         if (directory != null) {
             LocalCluster cluster = LocalCluster.open(directory, ProcessLifetime.ATTACHED);
@@ -137,7 +144,7 @@ final class ControlPlaneCommand extends BaseCommand {
         getErrorOutput().printf("Starting %d lightweight nodes and creating %d replicas...%n", nodeCount, replicaCount);
         try (var fleet = new NodeFleet()) {
             fleet.startNodes(cluster, nodeCount);
-            var traffic = new ControlTraffic(fleet, tableCount, bucketCount, replicaCount);
+            var traffic = new ControlTraffic(fleet, tableCount, bucketCount, latePartitionCount, replicaCount);
             measureFigures(cluster, fleet, traffic);
 
             List<SampledLabel> labels = new ArrayList<>(oldLabels);

@@ -88,7 +88,8 @@ final class RaftSession implements RaftExecutor.Listener {
         this.detector = new FailureDetector(context.getScheduler(), context.config());
         this.executor = new RaftExecutor(context.getScheduler(), this);
         this.syncs = new SyncMonitor(context.getScheduler());
-        this.raftStore = new RaftStoreAdapter(storage, executor, new CommitInference(this::getNode), syncs);
+        this.raftStore = new RaftStoreAdapter(
+                storage, executor, new CommitInference(this::getNode), syncs, context.stateMachine());
         this.leaderSyncer = new LeaderSyncer(context, storage, executor, syncs, this::getNode);
         this.notifications = new NotificationDelayer(context.getScheduler(), context.rpc()::send);
         this.stateMachine = new StateMachineAdapter(

@@ -14,8 +14,15 @@ final class RaftStoreAdapter implements RaftStore {
     private final RaftExecutor executor;
     private final CommitInference commitInference;
     private final SyncMonitor syncs;
+    private final StateMachine stateMachine;
 
-    RaftStoreAdapter(MemberStorage storage, RaftExecutor executor, CommitInference commitInference, SyncMonitor syncs) {
+    RaftStoreAdapter(
+            MemberStorage storage,
+            RaftExecutor executor,
+            CommitInference commitInference,
+            SyncMonitor syncs,
+            StateMachine stateMachine) {
+        this.stateMachine = stateMachine;
         this.syncs = syncs;
         this.storage = storage;
         this.executor = executor;
@@ -35,6 +42,9 @@ final class RaftStoreAdapter implements RaftStore {
                 RaftEntry entry = RaftModels.toEntry(logEntry);
                 storage.appendEntry(entry);
                 commitInference.recordEntry(entry);
+                if (entry.operation() instanceof RaftEntry.Application(byte[] bytes)) {
+                    stateMachine.prepareEntry(bytes);
+                }
                 if (commitInference.isCommittedBySync(entry)) {
                     // The entry and this index become durable in one block.
                     storage.advanceCommitIndex(entry.position().index());

@@ -8,6 +8,9 @@ import java.util.Optional;
 /// The whole state, with its applied index, is in a [io.cinder.coordinator.store.KeyValueStore], so a log snapshot is a
 /// checkpoint of that store.
 public interface StateMachine {
+    /// Announces an entry that has entered this member's log, and may never commit. It changes no state.
+    default void prepareEntry(byte[] entry) {}
+
     /// Applies a committed entry whose `logIndex` exceeds all earlier ones. After an exception, nothing
     /// may read the state until [#reloadState]; unless the store has failed, the process stops.
     Object applyEntry(long logIndex, byte[] entry);

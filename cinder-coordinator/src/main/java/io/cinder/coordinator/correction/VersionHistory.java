@@ -1,7 +1,6 @@
 package io.cinder.coordinator.correction;
 
-import com.google.common.collect.Multimaps;
-import com.google.common.primitives.Bytes;
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Longs;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
@@ -17,13 +16,13 @@ import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.PartitionId;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Empty;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,21 +32,21 @@ import org.jspecify.annotations.Nullable;
 /// The recent changes to tables, from which any of their snapshots can be derived. On disk only, and confined to the
 /// event loop.
 ///
-/// A commit writes one change, and one record for each partition that it touches. Replicas keep nothing for this,
-/// because each of their rows has its version.
+/// Each log entry with commits writes one change; before [Feature#PUSH_BATCHES], each commit did.
+/// [PartitionHistory] indexes the changes by partition. Replicas keep nothing for this, because each of their rows has
+/// its version.
 public final class VersionHistory {
-    /// A partition's record holds all its versions after this many new ones, which bounds the records of a read.
-    private static final int CHECKPOINT_VERSION_COUNT = 64;
 
     /// Takes the event loop a few milliseconds.
     private static final int MAX_EXPIRED_RECORDS_PER_PASS = 1_000;
 
-    /// @param sequenceNumber consecutive, from 1
-    record Change(long sequenceNumber, EntryStamp stamp, List<PartitionId> partitionIds) {}
+    /// Decoding this many costs as much as deleting a record.
+    private static final int TABLET_IDS_PER_RECORD = 200;
 
-    /// @param versionSum the sum of the partition's versions after the commit
-    /// @param checkpoint those versions, or none
-    private record PartitionChange(int[] bucketIndexes, long versionSum, long[] checkpoint) {}
+    /// @param sequenceNumber consecutive, from 1
+    /// @param partitionIds the partitions with a record under this sequence number
+    /// @param tabletIds one element for each new version; empty before [Feature#PUSH_BATCHES]
+    record Change(long sequenceNumber, EntryStamp stamp, List<PartitionId> partitionIds, long[] tabletIds) {}
 
     /// Two consecutive changes between which the wall time has advanced less than log time.
     record ClockStep(long sequenceNumber, EntryStamp before, EntryStamp after) {}
@@ -57,7 +56,7 @@ public final class VersionHistory {
 
     private final StateStore store;
     private final StoredMap<Change> changes;
-    private final StoredMap<PartitionChange> partitionChanges;
+    private final PartitionHistory partitions;
     private final StoredMap<ClockStep> clockSteps;
     private final StoredMap<NodeClocks> storedNodeClocks;
     private final NavigableMap<Long, NodeClocks> nodeClocksByStartIndex = new TreeMap<>();
@@ -69,10 +68,13 @@ public final class VersionHistory {
 
     private @Nullable EntryStamp lastStamp;
 
+    /// The tablets that the running entry has changed so far, if it has a change.
+    private ImmutableLongArray.@Nullable Builder entryTabletIds;
+
     public VersionHistory(StateStore store, HandlerRegistry handlers, CatalogState catalog, TabletDirectory tablets) {
         this.store = store;
         changes = store.openMap(RecordType.VERSION_CHANGE, Change.class);
-        partitionChanges = store.openMap(RecordType.PARTITION_CHANGE, PartitionChange.class);
+        partitions = new PartitionHistory(store, tablets);
         clockSteps = store.openMap(RecordType.CLOCK_STEP, ClockStep.class);
         storedNodeClocks = store.openMap(RecordType.NODE_CLOCKS, NodeClocks.class);
         storedNodeClocks.forEachValue(clocks -> nodeClocksByStartIndex.put(clocks.leaderStartIndex(), clocks));
@@ -80,6 +82,13 @@ public final class VersionHistory {
         storedLastExpiredChange = store.openMap(RecordType.LAST_EXPIRED_CHANGE, Change.class);
         lastExpiredChange = storedLastExpiredChange.findValue(0).orElse(null);
         lastStamp = findLastChange(_ -> true).map(Change::stamp).orElse(null);
+        changes.scanValues(
+                Math.max(getExpiredSequenceNumber(), partitions.getIndexedNumber(lastSequenceNumber.getValue())) + 1,
+                lastSequenceNumber.getValue() + 1,
+                change -> {
+                    partitions.addChange(change.sequenceNumber(), change.tabletIds());
+                    return true;
+                });
         handlers.addInternalCommand(ExpireVersions.class, this::expireChanges);
         handlers.addInternalCommand(NodeClocks.class, this::storeNodeClocks);
         catalog.addChangeListener(() -> addChange(List.of()));
@@ -91,12 +100,29 @@ public final class VersionHistory {
         if (store.getFeatureLevel() < FeatureLevel.LEVEL_2) {
             return;
         }
+        if (!Feature.PUSH_BATCHES.isEnabled(store.getFeatureLevel())) {
+            long sequenceNumber = lastSequenceNumber.incrementAndGet();
+            writeChange(sequenceNumber, partitions.indexCommit(sequenceNumber, tablets), new long[0]);
+            return;
+        }
+        if (entryTabletIds == null) {
+            entryTabletIds = ImmutableLongArray.builder();
+            store.runAtEntryEnd(this::writeEntryChange);
+        }
+        for (TabletState tablet : tablets) {
+            entryTabletIds.add(tablet.getId().value());
+        }
+    }
+
+    private void writeEntryChange() {
+        long[] tabletIds = Objects.requireNonNull(entryTabletIds).build().toArray();
+        entryTabletIds = null;
         long sequenceNumber = lastSequenceNumber.incrementAndGet();
-        var partitionIds = new ArrayList<PartitionId>();
-        Multimaps.index(tablets, TabletState::getPartition).asMap().forEach((partition, touched) -> {
-            partitionIds.add(partition.getId());
-            partitionChanges.putValue(createKey(partition.getId(), sequenceNumber), describeChange(partition, touched));
-        });
+        partitions.addChange(sequenceNumber, tabletIds);
+        writeChange(sequenceNumber, partitions.indexChangesIfDue(sequenceNumber), tabletIds);
+    }
+
+    private void writeChange(long sequenceNumber, List<PartitionId> partitionIds, long[] tabletIds) {
         EntryStamp entry = store.getStamp();
         if (store.getFeatureLevel() >= FeatureLevel.LEVEL_3
                 && lastStamp != null
@@ -108,7 +134,7 @@ public final class VersionHistory {
                 ? entry.epochMillis()
                 : Math.max(lastStamp.epochMillis(), entry.epochMillis());
         lastStamp = new EntryStamp(entry.logIndex(), epochMillis, entry.logTimeMillis(), entry.leaderStartIndex());
-        changes.putValue(sequenceNumber, new Change(sequenceNumber, lastStamp, partitionIds));
+        changes.putValue(sequenceNumber, new Change(sequenceNumber, lastStamp, partitionIds, tabletIds));
     }
 
     /// Returns a command that deletes some of the changes up to `maxLogTimeMillis`.
@@ -121,7 +147,7 @@ public final class VersionHistory {
                 break;
             }
             throughNumber++;
-            recordCount += 1 + next.partitionIds().size();
+            recordCount += 1 + next.partitionIds().size() + next.tabletIds().length / TABLET_IDS_PER_RECORD;
         }
         return new LeaderTask.Page(
                 recordCount == 0 ? List.of() : List.of(new ExpireVersions(throughNumber)),
@@ -170,36 +196,9 @@ public final class VersionHistory {
         return changes.findValue(change.sequenceNumber() + 1);
     }
 
-    /// Returns the versions after `change` of a partition that has a later commit: those of the next checkpoint, less
-    /// the commits in between.
+    /// Returns the versions of `partition` after `change`.
     long[] readVersions(PartitionState partition, Change change) {
-        long[] versions = partition.copyTabletVersions();
-        long currentSum = partition.getVersionSum();
-        var laterChanges = new ArrayList<PartitionChange>();
-        partitionChanges.scanEntries(createKey(partition.getId(), change.sequenceNumber() + 1), (_, later) -> {
-            laterChanges.add(later);
-            return later.checkpoint().length == 0 && later.versionSum() < currentSum;
-        });
-        long[] checkpoint = laterChanges.getLast().checkpoint();
-        if (checkpoint.length > 0) {
-            // The tablets of later stripes were empty.
-            versions = Arrays.copyOf(checkpoint, versions.length);
-        }
-        for (PartitionChange later : laterChanges) {
-            for (int bucketIndex : later.bucketIndexes()) {
-                versions[bucketIndex]--;
-            }
-        }
-        return versions;
-    }
-
-    private static PartitionChange describeChange(PartitionState partition, Collection<TabletState> touched) {
-        long versionSum = partition.getVersionSum();
-        boolean isCheckpointDue = versionSum % CHECKPOINT_VERSION_COUNT < touched.size();
-        return new PartitionChange(
-                touched.stream().mapToInt(TabletState::getIndex).toArray(),
-                versionSum,
-                isCheckpointDue ? partition.copyTabletVersions() : new long[0]);
+        return partitions.readVersions(partition, change.sequenceNumber());
     }
 
     private void storeNodeClocks(NodeClocks clocks) {
@@ -221,9 +220,7 @@ public final class VersionHistory {
         for (long number = getExpiredSequenceNumber() + 1; number <= command.throughSequenceNumber(); number++) {
             lastExpiredChange = getChange(number);
             storedLastExpiredChange.putValueLazily(Longs.toByteArray(0), lastExpiredChange);
-            for (PartitionId partitionId : lastExpiredChange.partitionIds()) {
-                partitionChanges.deleteValue(createKey(partitionId, number));
-            }
+            partitions.deleteChange(number, lastExpiredChange.partitionIds());
             changes.deleteValue(number);
         }
         if (lastExpiredChange != null) {
@@ -237,9 +234,5 @@ public final class VersionHistory {
 
     private Change getChange(long sequenceNumber) {
         return changes.findValue(sequenceNumber).orElseThrow();
-    }
-
-    private static byte[] createKey(PartitionId partitionId, long sequenceNumber) {
-        return Bytes.concat(Longs.toByteArray(partitionId.value()), Longs.toByteArray(sequenceNumber));
     }
 }

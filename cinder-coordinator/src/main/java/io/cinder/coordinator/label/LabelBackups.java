@@ -134,7 +134,8 @@ public final class LabelBackups {
                         && tabletIds.size() == label.partitionKeys().size(),
                 isLevel3 ? label.inputBytes() : 0,
                 label.tableIndex(),
-                label.otherTableCount()));
+                label.otherTableCount(),
+                /* isOnePhase= */ false));
         labels.writeCommits(label.hash(), commits);
         kinds.addKind(tableId, label);
     }

@@ -2,6 +2,7 @@ package io.cinder.coordinator.label;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.cinder.coordinator.catalog.CatalogState;
@@ -22,8 +23,11 @@ import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.backup.RestoredTransactionIds;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.transaction.BeginAndCommit;
+import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.LoadCounters;
@@ -70,6 +74,7 @@ public final class LabelTable {
     /// @param hasAllPartitions whether `tabletIds` is complete
     /// @param inputBytes the size of the payload; 0 before feature level 3
     /// @param tableIndex as in [CommittedLoad], like `otherTableCount`
+    /// @param isOnePhase whether the history is known to keep no record for the sake of this label
     record CompactRecord(
             TransactionId transactionId,
             TableId tableId,
@@ -83,7 +88,9 @@ public final class LabelTable {
             boolean hasAllPartitions,
             long inputBytes,
             int tableIndex,
-            int otherTableCount) {
+            int otherTableCount,
+            boolean isOnePhase) {
+
         /// @param isPresent whether the partition of a tablet is in the table
         RemovalStatus getRemovalStatus(
                 long tableRemovalCount, DeletedLoads.View deletes, Predicate<TabletId> isPresent) {
@@ -118,7 +125,8 @@ public final class LabelTable {
                     hasAllPartitions,
                     inputBytes,
                     tableIndex,
-                    otherTableCount);
+                    otherTableCount,
+                    isOnePhase);
         }
 
         CompactRecord withEarlierCommits(List<CompactRecord> commits) {
@@ -135,7 +143,8 @@ public final class LabelTable {
                     hasAllPartitions,
                     inputBytes,
                     tableIndex,
-                    otherTableCount);
+                    otherTableCount,
+                    isOnePhase);
         }
 
         /// Returns this commit and the earlier ones.
@@ -158,6 +167,11 @@ public final class LabelTable {
     private final LabelBackups backups;
     private final List<Consumer<TransactionId>> deleteListeners = new ArrayList<>();
 
+    /// A commit needs its key three times.
+    private @Nullable LabelKey lastKey;
+
+    private record LabelKey(DatabaseId databaseId, Label label, byte[] bytes) {}
+
     public LabelTable(StateStore store, HandlerRegistry handlers, CatalogState catalog, TabletDirectory tablets) {
         this.tablets = tablets;
         this.store = store;
@@ -165,6 +179,23 @@ public final class LabelTable {
         this.records = store.openMap(RecordType.LABEL, CompactRecord.class);
         this.backups = new LabelBackups(store, catalog, this);
         handlers.addInternalCommand(DeleteLabels.class, this::deleteLabels);
+        handlers.addPrefetcher(DeleteLabels.class, command -> command.keys().forEach(records::prefetchValue));
+        handlers.addPrefetcher(BeginTransaction.class, begin -> prefetchLabel(begin.tableId(), begin.label()));
+        handlers.addPrefetcher(CommitTransaction.class, commit -> prefetchLabel(commit.tableId(), commit.label()));
+        handlers.addPrefetcher(
+                BeginAndCommit.class,
+                push -> prefetchLabel(push.commit().tableId(), push.commit().label()));
+    }
+
+    /// Lets another thread read what a lookup of `label` in the table will need.
+    public void prefetchLabel(TableId tableId, @Nullable Label label) {
+        TableState table = catalog.findTable(tableId).orElse(null);
+        if (table != null && label != null) {
+            for (DatabaseId keyId :
+                    backups.getKeyDatabaseIds(table.getDescriptor().databaseId())) {
+                records.prefetchValue(computeKey(keyId, label));
+            }
+        }
     }
 
     /// Returns the table's own commit of `label`, or else the one of another table with which a load would conflict.
@@ -190,9 +221,11 @@ public final class LabelTable {
         if (isComplete) {
             return loads.stream().reduce(CommittedLoad::combineWith);
         }
-        return loads.stream()
-                .findFirst()
-                .map(load -> tableIds.size() == 1 && load.otherTableCount() == 0 ? load : load.withoutFingerprint());
+        return loads.isEmpty()
+                ? Optional.empty()
+                : Optional.of(loads.getFirst())
+                        .map(load ->
+                                tableIds.size() == 1 && load.otherTableCount() == 0 ? load : load.withoutFingerprint());
     }
 
     /// Returns the commit of `preferredTableId`, or else the newest one of [#listCurrentLoads].
@@ -298,13 +331,14 @@ public final class LabelTable {
                 .anyMatch(commit -> commit.transactionId().equals(transactionId));
     }
 
-    /// Adds a listener that runs within the command that deletes a transaction's label, and may change state.
+    /// Adds a listener that runs within the command that deletes the label of a transaction that may have had two
+    /// phases. It may change state.
     public void addDeleteListener(Consumer<TransactionId> listener) {
         deleteListeners.add(listener);
     }
 
     /// Records that `label` commits to its tables in the entry that is being applied.
-    public void addLoad(Label label, CommitTransaction commit) {
+    public void addLoad(Label label, CommitTransaction commit, boolean isOnePhase) {
         List<TableWrite> writes = commit.listWrites();
         List<CompactRecord> added = new ArrayList<>(writes.size());
         for (TableWrite write : writes) {
@@ -316,7 +350,8 @@ public final class LabelTable {
                     new LoadCounters(rowCount, 0, 0, commit.counters().inputBytes()),
                     write.tablets(),
                     added.size(),
-                    writes.size() - 1));
+                    writes.size() - 1,
+                    isOnePhase));
         }
         addCommits(catalog.getTable(commit.tableId()), label, added);
     }
@@ -326,7 +361,15 @@ public final class LabelTable {
         addCommits(
                 table,
                 label,
-                List.of(createRecord(table, transactionId, fingerprint, LoadCounters.ZERO, List.of(), 0, 0)));
+                List.of(createRecord(
+                        table,
+                        transactionId,
+                        fingerprint,
+                        LoadCounters.ZERO,
+                        List.of(),
+                        0,
+                        0,
+                        /* isOnePhase= */ false)));
     }
 
     private CompactRecord createRecord(
@@ -336,7 +379,8 @@ public final class LabelTable {
             LoadCounters counters,
             List<TabletManifest> parts,
             int tableIndex,
-            int otherTableCount) {
+            int otherTableCount,
+            boolean isOnePhase) {
         boolean recordsPartitions = store.getFeatureLevel() >= FeatureLevel.LEVEL_3;
         NavigableMap<Long, TabletId> tabletIdsByKey = new TreeMap<>();
         if (recordsPartitions) {
@@ -356,21 +400,17 @@ public final class LabelTable {
                 table.getRemovalCount(),
                 TimeUnit.MILLISECONDS.toSeconds(store.getLogTimeMillis()),
                 List.of(),
-                tabletIdsByKey.values().stream().limit(MAX_PARTITION_COUNT).toList(),
+                ImmutableList.copyOf(Iterables.limit(tabletIdsByKey.values(), MAX_PARTITION_COUNT)),
                 recordsPartitions && tabletIdsByKey.size() <= MAX_PARTITION_COUNT,
                 store.getFeatureLevel() >= FeatureLevel.LEVEL_3 ? counters.inputBytes() : 0,
                 tableIndex,
-                otherTableCount);
+                otherTableCount,
+                isOnePhase && Feature.PUSH_BATCHES.isEnabled(store.getFeatureLevel()));
     }
 
     private void addCommits(TableState table, Label label, List<CompactRecord> added) {
         byte[] key = computeKey(table.getDescriptor().databaseId(), label);
-        var commits = new ArrayList<>(readCommits(key));
-        Predicate<CompactRecord> isExpired = commit -> isExpired(commit, store.getLogTimeMillis());
-        commits.stream().filter(isExpired).forEach(backups.getKinds()::deleteKind);
-        commits.removeIf(isExpired);
-        commits.addAll(0, added);
-        writeCommits(key, commits);
+        writeCommits(key, ImmutableList.copyOf(Iterables.concat(added, removeExpired(readCommits(key), _ -> {}))));
     }
 
     /// Tells later duplicates of this commit that its rows are removed.
@@ -404,29 +444,46 @@ public final class LabelTable {
         return records;
     }
 
-    boolean isExpired(CompactRecord record, long logTimeMillis) {
-        Optional<TableState> table = catalog.findRetainedTable(record.tableId());
-        long ageSeconds = TimeUnit.MILLISECONDS.toSeconds(logTimeMillis) - record.logTimeSeconds();
-        return table.isEmpty()
-                || table.get()
-                        .getDescriptor()
+    private boolean isExpired(CompactRecord record, long logTimeMillis) {
+        return record.logTimeSeconds() < getMinLogTimeSeconds(record.tableId(), logTimeMillis);
+    }
+
+    /// Returns the commit time of the table's oldest labels that have not expired at `logTimeMillis`.
+    long getMinLogTimeSeconds(TableId tableId, long logTimeMillis) {
+        return catalog.findRetainedTable(tableId)
+                .map(table -> table.getDescriptor()
                         .definition()
                         .findLabelRetention()
-                        .filter(retention -> ageSeconds > retention.toSeconds())
-                        .isPresent();
+                        .map(retention -> TimeUnit.MILLISECONDS.toSeconds(logTimeMillis) - retention.toSeconds())
+                        .orElse(Long.MIN_VALUE))
+                .orElse(Long.MAX_VALUE);
     }
 
     private void deleteLabels(DeleteLabels command) {
         for (byte[] key : command.keys()) {
+            var deleted = new ArrayList<CompactRecord>();
             // The label of a dropped table may have committed again since the leader read it.
-            List<CompactRecord> commits = readCommits(key);
-            Predicate<CompactRecord> isExpired = commit -> isExpired(commit, store.getLogTimeMillis());
-            writeCommits(key, commits.stream().filter(isExpired.negate()).toList());
-            commits.stream().filter(isExpired).forEach(commit -> {
-                backups.getKinds().deleteKind(commit);
-                deleteListeners.forEach(listener -> listener.accept(commit.transactionId()));
-            });
+            writeCommits(key, removeExpired(readCommits(key), deleted::add));
+            for (CompactRecord commit : deleted) {
+                if (!commit.isOnePhase()) {
+                    deleteListeners.forEach(listener -> listener.accept(commit.transactionId()));
+                }
+            }
         }
+    }
+
+    /// Returns the commits that stay, and passes the others to `onExpired`.
+    private List<CompactRecord> removeExpired(List<CompactRecord> commits, Consumer<CompactRecord> onExpired) {
+        var retained = new ArrayList<CompactRecord>();
+        for (CompactRecord commit : commits) {
+            if (isExpired(commit, store.getLogTimeMillis())) {
+                backups.getKinds().deleteKind(commit);
+                onExpired.accept(commit);
+            } else {
+                retained.add(commit);
+            }
+        }
+        return retained;
     }
 
     List<CompactRecord> readCommits(byte[] key) {
@@ -441,7 +498,16 @@ public final class LabelTable {
         }
     }
 
-    private static byte[] computeKey(DatabaseId databaseId, Label label) {
+    private byte[] computeKey(DatabaseId databaseId, Label label) {
+        if (lastKey == null
+                || !lastKey.label().equals(label)
+                || !lastKey.databaseId().equals(databaseId)) {
+            lastKey = new LabelKey(databaseId, label, hashLabel(databaseId, label));
+        }
+        return lastKey.bytes();
+    }
+
+    private static byte[] hashLabel(DatabaseId databaseId, Label label) {
         byte[] hash = Hashing.sha256()
                 .newHasher()
                 .putLong(databaseId.value())

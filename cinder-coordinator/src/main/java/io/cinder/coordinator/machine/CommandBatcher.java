@@ -1,5 +1,6 @@
 package io.cinder.coordinator.machine;
 
+import com.google.common.collect.Lists;
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -40,8 +41,10 @@ public final class CommandBatcher {
     /// Lets random arrivals at two thirds of that rate pass without a delay.
     private static final long MAX_BURST_NANOS = 10 * ENTRY_INTERVAL_NANOS;
 
-    private record Submission(
-            byte[] encodedCommand, int minFeatureLevel, boolean startsEntry, CompletableFuture<Object> response) {}
+    /// How long commands that [Command#mayWait] do so. At 67 pushes a second, 96% of them then share a commit's entry.
+    private static final Duration MAX_BACKGROUND_DELAY = Duration.ofMillis(50);
+
+    private record Submission(Command<?> command, byte[] encodedCommand, CompletableFuture<Object> response) {}
 
     private final Environment environment;
     private final ReplicatedLog log;
@@ -58,6 +61,7 @@ public final class CommandBatcher {
 
     private long queuedBytes;
     private int inFlightEntryCount;
+    private boolean hasUrgentCommand;
     private boolean flushQueued;
     private @Nullable Cancellable flushTimer;
 
@@ -88,12 +92,12 @@ public final class CommandBatcher {
             return CompletableFuture.failedFuture(new CinderException(
                     ErrorCode.OVERLOADED, "The coordinator's command queue is full: queuedBytes=" + queuedBytes));
         }
-        var submission = new Submission(
-                processor.encodeCommand(command),
-                command.getMinFeatureLevel(),
-                command.startsEntry(),
-                new CompletableFuture<>());
+        var submission = new Submission(command, processor.encodeCommand(command), new CompletableFuture<>());
         queue.add(submission);
+        if (!hasUrgentCommand && !command.mayWait()) {
+            hasUrgentCommand = true;
+            cancelFlushTimer();
+        }
         queuedBytes += submission.encodedCommand().length;
         scheduleFlush();
         return (CompletableFuture<R>) submission.response();
@@ -113,6 +117,9 @@ public final class CommandBatcher {
     }
 
     private Duration computeFlushDelay() {
+        if (!hasUrgentCommand) {
+            return MAX_BACKGROUND_DELAY;
+        }
         return queue.size() >= runningPushCount.getAsInt()
                 ? Duration.ZERO
                 : Duration.ofNanos(scheduleEndNanos
@@ -120,15 +127,20 @@ public final class CommandBatcher {
                         - environment.scheduler().getNanoTime());
     }
 
-    private void flushQueue() {
+    private void cancelFlushTimer() {
         if (flushTimer != null) {
             flushTimer.cancel();
             flushTimer = null;
         }
+    }
+
+    private void flushQueue() {
+        cancelFlushTimer();
         flushQueued = true;
         while (canAppendEntry()) {
             appendEntry(takeSubmissions());
         }
+        hasUrgentCommand = !queue.isEmpty();
         flushQueued = false;
     }
 
@@ -141,7 +153,7 @@ public final class CommandBatcher {
         long entryBytes = 0;
         while (!queue.isEmpty()
                 && entryBytes < TARGET_ENTRY_BYTES
-                && (submissions.isEmpty() || !queue.element().startsEntry())) {
+                && (submissions.isEmpty() || !queue.element().command().startsEntry())) {
             submissions.add(queue.remove());
             entryBytes += submissions.getLast().encodedCommand().length;
         }
@@ -153,7 +165,9 @@ public final class CommandBatcher {
         StateStore store = processor.getStore();
         RandomGenerator random = environment.random();
         var batch = new CommandBatch(
-                submissions.stream().mapToInt(Submission::minFeatureLevel).reduce(store.getFeatureLevel(), Math::max),
+                submissions.stream()
+                        .mapToInt(submission -> submission.command().getMinFeatureLevel())
+                        .reduce(store.getFeatureLevel(), Math::max),
                 store.findClusterIdentity().isPresent() ? null : new UUID(random.nextLong(), random.nextLong()),
                 environment.wallClock().millis(),
                 getLogTimeMillis(),
@@ -165,7 +179,7 @@ public final class CommandBatcher {
                 nowNanos + Math.clamp(scheduleEndNanos - nowNanos, 0, MAX_BURST_NANOS) + ENTRY_INTERVAL_NANOS;
         inFlightEntryCount++;
         Futures.addCallback(
-                log.appendEntry(batch.encodeEntry()),
+                log.appendEntry(processor.prepareOwnEntry(batch, Lists.transform(submissions, Submission::command))),
                 environment.scheduler(),
                 result -> {
                     onEntryFinished();

@@ -1,6 +1,7 @@
 package io.cinder.coordinator.machine;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.error.CinderException;
@@ -9,7 +10,11 @@ import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.coordinator.VerifyLogPosition;
 import io.cinder.protocol.ddl.DdlCommand;
 import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.transaction.PushCommand;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -23,10 +28,16 @@ public final class CommandProcessor {
 
     private record Envelope(Command<?> command) {}
 
+    private record DecodedEntry(byte[] bytes, CommandBatch batch, List<Command<?>> commands) {}
+
+    /// Twice the entries that a leader has in flight. A member that catches up has more, and decodes those later.
+    private static final int MAX_PREPARED_ENTRY_COUNT = 8;
+
     private final StateStore store;
     private final HandlerRegistry handlers = new HandlerRegistry();
     private final DdlOutcomes ddlOutcomes;
     private final LeaderHistory leaderHistory;
+    private final Deque<DecodedEntry> preparedEntries = new ArrayDeque<>();
 
     /// Derived at first use, when all components have registered their commands.
     private final Supplier<RecordCodec<Envelope>> commandCodec =
@@ -52,14 +63,52 @@ public final class CommandProcessor {
         return handlers;
     }
 
+    /// Decodes an entry that awaits its commit, and lets other threads read the records that it will need.
+    public void prepareEntry(byte[] entry) {
+        if (preparedEntries.size() >= MAX_PREPARED_ENTRY_COUNT
+                || (!preparedEntries.isEmpty()
+                        && Arrays.equals(preparedEntries.getLast().bytes(), entry))) {
+            return;
+        }
+        try {
+            addPreparedEntry(decodeEntry(entry));
+        } catch (CinderException _) {
+            // The entry is of a later release, which matters only if it commits.
+        }
+    }
+
+    /// Returns the bytes of an entry that this leader is about to append, and prepares it.
+    ///
+    /// @param commands those of `batch`; the ones of pushes come from a decoder, and so are used as they are
+    byte[] prepareOwnEntry(CommandBatch batch, List<Command<?>> commands) {
+        List<Command<?>> decoded = new ArrayList<>(commands.size());
+        for (Command<?> command : commands) {
+            decoded.add(
+                    command instanceof PushCommand
+                            ? command
+                            : decodeCommand(batch.encodedCommands().get(decoded.size())));
+        }
+        byte[] entry = batch.encodeEntry();
+        if (preparedEntries.size() < MAX_PREPARED_ENTRY_COUNT) {
+            addPreparedEntry(new DecodedEntry(entry, batch, decoded));
+        }
+        return entry;
+    }
+
+    private void addPreparedEntry(DecodedEntry entry) {
+        preparedEntries.add(entry);
+        entry.commands().forEach(handlers::prefetchRecords);
+        store.startPrefetches();
+    }
+
     /// Applies a committed entry, and returns what [CommandBatcher] needs to answer its commands.
     public Object applyEntry(long logIndex, byte[] entry) {
-        CommandBatch batch = CommandBatch.decodeEntry(entry);
+        DecodedEntry decoded = takeDecodedEntry(entry);
+        CommandBatch batch = decoded.batch();
         store.beginEntry(logIndex, batch);
         leaderHistory.recordEntry(batch);
         var outcomes = new ArrayList<CommandOutcome>(batch.encodedCommands().size());
-        for (byte[] encodedCommand : batch.encodedCommands()) {
-            Command<?> command = commandCodec.get().decode(encodedCommand).command();
+        for (Command<?> command : decoded.commands()) {
             outcomes.add(
                     command instanceof DdlCommand ddl
                             ? ddlOutcomes.applyOnce(ddl.requestId(), () -> applyCommand(ddl))
@@ -93,6 +142,28 @@ public final class CommandProcessor {
 
     byte[] encodeCommand(Command<?> command) {
         return commandCodec.get().encode(new Envelope(command));
+    }
+
+    /// Discards the earlier prepared entries, which another leader has replaced.
+    private DecodedEntry takeDecodedEntry(byte[] entry) {
+        while (!preparedEntries.isEmpty()) {
+            DecodedEntry prepared = preparedEntries.remove();
+            if (Arrays.equals(prepared.bytes(), entry)) {
+                return prepared;
+            }
+        }
+        return decodeEntry(entry);
+    }
+
+    private DecodedEntry decodeEntry(byte[] entry) {
+        CommandBatch batch = CommandBatch.decodeEntry(entry);
+        StateStore.checkFeatureLevel(batch.featureLevel());
+        return new DecodedEntry(
+                entry, batch, List.copyOf(Lists.transform(batch.encodedCommands(), this::decodeCommand)));
+    }
+
+    private Command<?> decodeCommand(byte[] encodedCommand) {
+        return commandCodec.get().decode(encodedCommand).command();
     }
 
     private CommandOutcome applyCommand(Command<?> command) {

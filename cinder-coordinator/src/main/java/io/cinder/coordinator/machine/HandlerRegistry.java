@@ -19,6 +19,7 @@ import java.util.function.Function;
 public final class HandlerRegistry {
     private final Map<Class<?>, Function<Object, ?>> handlers = new HashMap<>();
     private final Map<Class<?>, Consumer<Command<?>>> preconditions = new HashMap<>();
+    private final Map<Class<?>, Consumer<Command<?>>> prefetchers = new HashMap<>();
     private final List<Class<? extends Command<?>>> commandTypes = new ArrayList<>();
     private final List<Consumer<RequestService>> endpoints = new ArrayList<>();
 
@@ -61,6 +62,11 @@ public final class HandlerRegistry {
         preconditions.merge(type, command -> check.accept(type.cast(command)), Consumer::andThen);
     }
 
+    /// Registers a function that calls [StoredMap#prefetchValue] for the records that a logged command will read.
+    public <C extends Command<?>> void addPrefetcher(Class<C> type, Consumer<C> prefetcher) {
+        prefetchers.put(type, command -> prefetcher.accept(type.cast(command)));
+    }
+
     /// Registers a read. Its response must not share mutable objects with the state.
     public <R, Q extends LinearizableRead<R>> void addRead(Class<Q> type, Function<Q, R> handler) {
         addHandler(type, handler);
@@ -79,6 +85,10 @@ public final class HandlerRegistry {
     @SuppressWarnings("unchecked") // Registration ties each handler's result to its request's response type.
     <R> R handleRequest(Request<R> request) {
         return (R) requireNonNull(handlers.get(request.getClass())).apply(request);
+    }
+
+    void prefetchRecords(Command<?> command) {
+        prefetchers.getOrDefault(command.getClass(), _ -> {}).accept(command);
     }
 
     void checkPreconditions(Command<?> command) {

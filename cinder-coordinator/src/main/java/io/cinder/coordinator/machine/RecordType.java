@@ -39,6 +39,7 @@ public enum RecordType {
     ROUTINE_LOAD_TOTALS(61, KeyValueStore.Keyspace.STATE),
     TOPIC_OFFSETS(62, KeyValueStore.Keyspace.STATE),
     SKIPPED_RECORD(63, KeyValueStore.Keyspace.STATE),
+    PARTITION_POSITION(64, KeyValueStore.Keyspace.STATE),
     USER(70, KeyValueStore.Keyspace.STATE),
     REPOSITORY(90, KeyValueStore.Keyspace.STATE),
     BACKUP_JOB(91, KeyValueStore.Keyspace.STATE),

@@ -10,11 +10,12 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.protocol.membership.FeatureLevel;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ public final class StateStore {
 
     private Map<StoreKey, PendingWrite> pendingWrites = new LinkedHashMap<>();
 
-    private final List<Runnable> entryEndActions = new ArrayList<>();
+    private final Queue<Runnable> entryEndActions = new ArrayDeque<>();
     private @Nullable Header header;
     private boolean applying;
     private long writeCount;
@@ -128,6 +129,7 @@ public final class StateStore {
     void beginEntry(long logIndex, CommandBatch batch) {
         checkState(logIndex > getLogIndex(), "logIndex=%s does not exceed appliedIndex=%s", logIndex, getLogIndex());
         checkFeatureLevel(batch.featureLevel());
+
         var stamp = new EntryStamp(
                 logIndex,
                 batch.epochMillis(),
@@ -141,8 +143,9 @@ public final class StateStore {
     }
 
     void finishEntry() {
-        entryEndActions.forEach(Runnable::run);
-        entryEndActions.clear();
+        while (!entryEndActions.isEmpty()) {
+            entryEndActions.remove().run();
+        }
         headers.putValue(HEADER_KEY, requireNonNull(header));
         var mutations = new ArrayList<KeyValueStore.Mutation>(pendingWrites.size());
         pendingWrites.forEach((key, write) -> mutations.add(new KeyValueStore.Mutation(
@@ -155,6 +158,14 @@ public final class StateStore {
     byte @Nullable [] readValue(KeyValueStore.Keyspace keyspace, byte[] key) {
         PendingWrite pending = pendingWrites.get(new StoreKey(key));
         return pending == null ? store.getValue(keyspace, key) : pending.value().get();
+    }
+
+    KeyValueStore getKeyValueStore() {
+        return store;
+    }
+
+    public void startPrefetches() {
+        store.startPrefetches();
     }
 
     void writeValue(KeyValueStore.Keyspace keyspace, byte[] key, byte @Nullable [] value) {
@@ -183,7 +194,7 @@ public final class StateStore {
         store.scanRange(keyspace, fromKey, toKey, visitor);
     }
 
-    private static void checkFeatureLevel(int featureLevel) {
+    static void checkFeatureLevel(int featureLevel) {
         if (featureLevel > FeatureLevel.SUPPORTED) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED_FORMAT_VERSION,

@@ -1,6 +1,7 @@
 package io.cinder.coordinator.machine;
 
 import com.google.common.primitives.Longs;
+import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.codec.RecordCodec;
 import java.util.Arrays;
 import java.util.Optional;
@@ -29,6 +30,11 @@ public final class StoredMap<V> {
     public Optional<V> findValue(byte[] key) {
         byte[] value = store.readValue(recordType.getKeyspace(), addPrefix(key));
         return value == null ? Optional.empty() : Optional.of(codec.decode(value));
+    }
+
+    /// See [KeyValueStore#prefetchValue].
+    public void prefetchValue(byte[] key) {
+        store.getKeyValueStore().prefetchValue(recordType.getKeyspace(), addPrefix(key));
     }
 
     public void putValue(long key, V value) {
@@ -83,11 +89,21 @@ public final class StoredMap<V> {
 
     /// Visits the entries from `fromKey` on, until `visitor` returns false.
     public void scanEntries(byte[] fromKey, BiPredicate<byte[], V> visitor) {
-        store.scanRange(
-                recordType.getKeyspace(),
-                addPrefix(fromKey),
-                new byte[] {(byte) (recordType.getPrefix() + 1)},
-                (key, value) -> visitor.test(Arrays.copyOfRange(key, 1, key.length), codec.decode(value)));
+        store.scanRange(recordType.getKeyspace(), addPrefix(fromKey), getEndKey(), decodeEntries(visitor));
+    }
+
+    /// Returns a task for a worker that is like [#scanEntries], but may miss later writes.
+    public Runnable createScanTask(byte[] fromKey, BiPredicate<byte[], V> visitor) {
+        return store.getKeyValueStore()
+                .createScanTask(recordType.getKeyspace(), addPrefix(fromKey), getEndKey(), decodeEntries(visitor));
+    }
+
+    private byte[] getEndKey() {
+        return new byte[] {(byte) (recordType.getPrefix() + 1)};
+    }
+
+    private KeyValueStore.EntryVisitor decodeEntries(BiPredicate<byte[], V> visitor) {
+        return (key, value) -> visitor.test(Arrays.copyOfRange(key, 1, key.length), codec.decode(value));
     }
 
     private byte[] addPrefix(byte[] key) {

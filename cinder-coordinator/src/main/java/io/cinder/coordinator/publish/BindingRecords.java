@@ -24,13 +24,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 
 /// Publishes commits, and keeps which transaction has which tablet version. Confined to the event loop.
 ///
 /// Until a majority of replicas has bound a version durably, its record is the only way to tell committed pending
-/// data from aborted pending data. The records are on disk; the heap holds only the ranges of their keys, with which
-/// scans also skip the store's tombstones.
+/// data from aborted pending data. The records are on disk; the heap holds the newest ones, and the ranges of
+/// all keys, with which scans also skip the store's tombstones.
 public final class BindingRecords {
     /// Deletes the records that a majority of every touched tablet no longer needs.
     @TypeId(202)
@@ -43,6 +42,7 @@ public final class BindingRecords {
     private final VersionHistory history;
     private final StoredMap<BindingRecord> records;
     private final StoredCounter sequenceNumbers;
+    private final RecentBindings recentRecords = new RecentBindings();
     private final RangeSet<Long> retainedRanges = TreeRangeSet.create();
 
     /// The newest records, which join `retainedRanges` when that is next read. A change to it costs microseconds.
@@ -90,8 +90,9 @@ public final class BindingRecords {
         }
         history.addChange(touchedTablets);
         long sequenceNumber = sequenceNumbers.incrementAndGet();
-        records.putValue(
-                sequenceNumber, new BindingRecord(sequenceNumber, store.getLogIndex(), transactionId, bindings));
+        var record = new BindingRecord(sequenceNumber, store.getLogIndex(), transactionId, bindings);
+        records.putValue(sequenceNumber, record);
+        recentRecords.addRecord(record);
         markRetained(sequenceNumber);
         feed.addCommit(new PackedCommit(transactionId, bindings, placements));
     }
@@ -112,18 +113,30 @@ public final class BindingRecords {
 
     /// Visits the retained records from `fromSequenceNumber` on, in commit order, until `visitor` returns false.
     void scanRecords(long fromSequenceNumber, Predicate<BindingRecord> visitor) {
-        var stopped = new AtomicBoolean();
         for (Range<Long> range : getRetainedRanges()
                 .subRangeSet(Range.atLeast(fromSequenceNumber))
                 .asRanges()) {
-            records.scanValues(range.lowerEndpoint(), range.upperEndpoint(), record -> {
-                stopped.set(!visitor.test(record));
-                return !stopped.get();
-            });
-            if (stopped.get()) {
+            if (!scanRange(range.lowerEndpoint(), range.upperEndpoint(), visitor)) {
                 return;
             }
         }
+    }
+
+    /// Returns false if `visitor` did.
+    private boolean scanRange(long startNumber, long endNumber, Predicate<BindingRecord> visitor) {
+        var continues = new AtomicBoolean(true);
+        for (long number = startNumber; number < endNumber && continues.get(); number++) {
+            BindingRecord recent = recentRecords.findRecord(number);
+            if (recent == null) {
+                records.scanValues(number, endNumber, record -> {
+                    continues.set(visitor.test(record));
+                    return continues.get();
+                });
+                break;
+            }
+            continues.setPlain(visitor.test(recent));
+        }
+        return continues.get();
     }
 
     private void releaseRecords(ReleaseBindings command) {
@@ -140,7 +153,10 @@ public final class BindingRecords {
 
     private void releaseRange(Range<Long> released) {
         for (Range<Long> range : getRetainedRanges().subRangeSet(released).asRanges()) {
-            LongStream.range(range.lowerEndpoint(), range.upperEndpoint()).forEach(records::deleteValue);
+            for (long number = range.lowerEndpoint(); number < range.upperEndpoint(); number++) {
+                records.deleteValue(number);
+                recentRecords.removeRecord(number);
+            }
             retainedCount -= range.upperEndpoint() - range.lowerEndpoint();
         }
         retainedRanges.remove(released);

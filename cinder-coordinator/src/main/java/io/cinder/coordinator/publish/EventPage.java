@@ -45,7 +45,7 @@ final class EventPage {
         return definitionBytes > MAX_DEFINITION_BYTES;
     }
 
-    PollPublishes.Events createResponse(long throughIndex) {
-        return new PollPublishes.Events(throughIndex, events);
+    PollPublishes.Events createResponse(long throughIndex, boolean isSourceBusy) {
+        return new PollPublishes.Events(throughIndex, events, isSourceBusy);
     }
 }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /// Answers the nodes' long polls from the [PublishFeed], on leaders and followers. Confined to the event loop.
@@ -26,12 +27,16 @@ public final class PollService {
     private final Scheduler scheduler;
     private final Supplier<Optional<PublishFeed>> feed;
     private final int pageSize;
+    private final BooleanSupplier isBusy;
     private final ListMultimap<NodeId, WaitingPoll> waitingPolls = ArrayListMultimap.create();
     private boolean notificationScheduled;
 
     /// @param feed returns the feed of the current generation of the state, or nothing after a failed entry
     /// @param pageSize a response ends with the log entry that reaches this count of tablets
-    public PollService(Scheduler scheduler, Supplier<Optional<PublishFeed>> feed, int pageSize) {
+    /// @param isBusy whether this is a leader whose followers should answer the polls instead
+    public PollService(
+            Scheduler scheduler, Supplier<Optional<PublishFeed>> feed, int pageSize, BooleanSupplier isBusy) {
+        this.isBusy = isBusy;
         this.scheduler = scheduler;
         this.feed = feed;
         this.pageSize = pageSize;
@@ -100,7 +105,7 @@ public final class PollService {
         long lastEventIndex = request.afterIndex();
         for (PublishFeed.Item item : items.get()) {
             if (page.isFull(pageSize) && item.stamp().logIndex() > lastEventIndex) {
-                return page.createResponse(lastEventIndex);
+                return page.createResponse(lastEventIndex, isBusy.getAsBoolean());
             }
             page.addEvent(item.event());
             if (page.isOversized()) {
@@ -109,6 +114,6 @@ public final class PollService {
             lastEventIndex = item.stamp().logIndex();
         }
         // A follower can be behind the node's cursor, which must not move backwards.
-        return page.createResponse(Math.max(request.afterIndex(), getFeed().getLastIndex()));
+        return page.createResponse(Math.max(request.afterIndex(), getFeed().getLastIndex()), isBusy.getAsBoolean());
     }
 }

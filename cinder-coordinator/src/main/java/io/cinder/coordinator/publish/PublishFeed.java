@@ -13,12 +13,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +43,14 @@ public final class PublishFeed {
             @Nullable TableDescriptor table) {}
 
     private static final class NodeFeed {
+        private final NodeId nodeId;
         private final Deque<Entry> entries = new ArrayDeque<>();
         private long evictedThroughIndex;
+        private boolean hasNewEvents;
+
+        NodeFeed(int nodeId) {
+            this.nodeId = new NodeId(nodeId);
+        }
     }
 
     private final StateStore store;
@@ -54,7 +58,7 @@ public final class PublishFeed {
     private final long startIndex;
     private final Map<Integer, NodeFeed> nodeFeeds = new HashMap<>();
     private final Queue<Entry> evictionQueue = new ArrayDeque<>();
-    private final Set<NodeId> nodeIdsWithNewEvents = new LinkedHashSet<>();
+    private final List<NodeFeed> feedsWithNewEvents = new ArrayList<>();
     private final IdentityHashMap<TableDescriptor, Integer> tableReferenceCounts = new IdentityHashMap<>();
     private long totalBytes;
 
@@ -136,9 +140,12 @@ public final class PublishFeed {
 
     /// Passes each node that got events since the last call to `listener`, then evicts the oldest events.
     void notifyAndEvict(Consumer<NodeId> listener) {
-        List<NodeId> nodeIds = List.copyOf(nodeIdsWithNewEvents);
-        nodeIdsWithNewEvents.clear();
-        nodeIds.forEach(listener);
+        List<NodeFeed> changedFeeds = List.copyOf(feedsWithNewEvents);
+        feedsWithNewEvents.clear();
+        for (NodeFeed feed : changedFeeds) {
+            feed.hasNewEvents = false;
+            listener.accept(feed.nodeId);
+        }
         while (totalBytes > capacityBytes) {
             Entry oldest = evictionQueue.remove();
             for (int nodeId : oldest.nodeIds()) {
@@ -160,8 +167,12 @@ public final class PublishFeed {
         int sizeBytes = RECORD_BYTES + contentBytes + 2 * Integer.BYTES * nodeIds.length;
         var entry = new Entry(store.getStamp(), nodeIds, createEvent, sizeBytes, table);
         for (int nodeId : nodeIds) {
-            nodeFeeds.computeIfAbsent(nodeId, _ -> new NodeFeed()).entries.add(entry);
-            nodeIdsWithNewEvents.add(new NodeId(nodeId));
+            NodeFeed feed = nodeFeeds.computeIfAbsent(nodeId, NodeFeed::new);
+            feed.entries.add(entry);
+            if (!feed.hasNewEvents) {
+                feed.hasNewEvents = true;
+                feedsWithNewEvents.add(feed);
+            }
         }
         evictionQueue.add(entry);
         totalBytes += sizeBytes;

@@ -30,7 +30,8 @@ record BatchCommitter(
         if (job == null) {
             return abortBatch(transaction.get(), "The routine load was paused, altered or stopped");
         }
-        TopicOffsets stored = offsets.getOffsets(job);
+        TopicOffsets stored =
+                offsets.selectOffsets(job, batch.start().positions().keySet());
         if (!stored.containsOffsets(batch.start())) {
             return abortBatch(transaction.get(), "Another task of the routine load has committed these offsets");
         }
@@ -42,8 +43,7 @@ record BatchCommitter(
         }
         CommitTransaction.Response response = committer.commitTransaction(batch.commit());
         if (response instanceof CommitTransaction.Committed) {
-            offsets.putOffsets(
-                    OffsetStore.Key.of(job), stored.withPositions(batch.end().positions()));
+            offsets.putPositions(job, batch.end().positions());
             statistics.addBatch(job, batch);
         }
         return response;

@@ -3,12 +3,16 @@ package io.cinder.coordinator.routine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.routine.OffsetRequest;
 import io.cinder.protocol.routine.RecordChecksum;
@@ -17,7 +21,9 @@ import io.cinder.protocol.routine.RoutineLoadJob;
 import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.TopicOffsets;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /// The consumed offsets. They belong to a table and a topic, not to a job, so they outlive jobs. Confined to the
 /// event loop.
+///
+/// A commit writes a record for each of its partitions, which overrides the position in the record of its key. So its
+/// cost does not depend on the partitions of other tasks.
 final class OffsetStore {
     record Key(TableId tableId, String topic, String offsetGroup) {
         static Key of(TableId tableId, RoutineLoadSpec spec) {
@@ -43,6 +52,10 @@ final class OffsetStore {
         byte[] encodeKey() {
             return (tableId.value() + "/" + topic + "/" + offsetGroup).getBytes(UTF_8);
         }
+
+        byte[] encodeKey(int partition) {
+            return Bytes.concat(Ints.toByteArray(partition), encodeKey());
+        }
     }
 
     /// The widest choice of partitions that a job has made under a key.
@@ -55,22 +68,77 @@ final class OffsetStore {
     private record Entry(
             Key key, TopicOffsets offsets, @Nullable Scope scope) {}
 
+    private record PartitionPosition(Key key, int partition, TopicOffsets.Position position) {}
+
+    /// The record of a key, and the positions that override it.
+    private static final class Offsets {
+        final Entry entry;
+        final Map<Integer, TopicOffsets.Position> overrides = new HashMap<>();
+
+        @Nullable
+        TopicOffsets merged;
+
+        Offsets(Entry entry) {
+            this.entry = entry;
+        }
+
+        Entry getCurrentEntry() {
+            if (merged == null) {
+                merged = entry.offsets().withPositions(overrides);
+            }
+            return new Entry(entry.key(), merged, entry.scope());
+        }
+    }
+
     private static final int MIN_COUNTED_OFFSETS = 10;
     private static final String OVERRIDE_ADVICE = "add \"force\" = \"true\" to accept that";
 
     private final StateStore store;
     private final StoredMap<Entry> storedEntries;
-    private final Map<Key, Entry> entriesByKey = new LinkedHashMap<>();
+    private final StoredMap<PartitionPosition> storedPositions;
+    private final Map<Key, Offsets> offsetsByKey = new LinkedHashMap<>();
+
+    /// A view, in which reading a value can take time for each of its partitions.
+    private final Map<Key, Entry> entriesByKey = Maps.transformValues(offsetsByKey, Offsets::getCurrentEntry);
 
     OffsetStore(StateStore store) {
         this.store = store;
         storedEntries = store.openMap(RecordType.TOPIC_OFFSETS, Entry.class);
-        storedEntries.forEachValue(entry -> entriesByKey.put(entry.key(), entry));
+        storedEntries.forEachValue(entry -> offsetsByKey.put(entry.key(), new Offsets(entry)));
+        storedPositions = store.openMap(RecordType.PARTITION_POSITION, PartitionPosition.class);
+        storedPositions.forEachValue(stored ->
+                requireNonNull(offsetsByKey.get(stored.key())).overrides.put(stored.partition(), stored.position()));
     }
 
     /// Returns the offsets of all partitions that any job has consumed under the key of `job`.
     TopicOffsets getOffsets(RoutineLoadJob job) {
         return requireNonNull(entriesByKey.get(Key.of(job))).offsets();
+    }
+
+    /// Returns the stored positions of those of `partitions` that have one.
+    TopicOffsets selectOffsets(RoutineLoadJob job, Collection<Integer> partitions) {
+        Offsets stored = requireNonNull(offsetsByKey.get(Key.of(job)));
+        Map<Integer, TopicOffsets.Position> positions = new HashMap<>();
+        for (Integer partition : partitions) {
+            positions.compute(
+                    partition,
+                    (_, _) -> stored.overrides.getOrDefault(
+                            partition, stored.entry.offsets().positions().get(partition)));
+        }
+        return new TopicOffsets(stored.entry.offsets().topicId(), positions);
+    }
+
+    void putPositions(RoutineLoadJob job, Map<Integer, TopicOffsets.Position> positions) {
+        Key key = Key.of(job);
+        if (!Feature.PUSH_BATCHES.isEnabled(store.getFeatureLevel())) {
+            putOffsets(key, getOffsets(job).withPositions(positions));
+            return;
+        }
+        Offsets stored = requireNonNull(offsetsByKey.get(key));
+        stored.overrides.putAll(positions);
+        stored.merged = null;
+        positions.forEach((partition, position) ->
+                storedPositions.putValue(key.encodeKey(partition), new PartitionPosition(key, partition, position)));
     }
 
     void putOffsets(Key key, TopicOffsets offsets) {
@@ -98,7 +166,7 @@ final class OffsetStore {
     }
 
     boolean hasOffsets(Key key) {
-        return entriesByKey.containsKey(key);
+        return offsetsByKey.containsKey(key);
     }
 
     /// Counts at least `MIN_COUNTED_OFFSETS` for each key, which takes as much heap as those.
@@ -110,13 +178,13 @@ final class OffsetStore {
     }
 
     Stream<TableId> streamTableIds() {
-        return entriesByKey.keySet().stream().map(Key::tableId).distinct();
+        return offsetsByKey.keySet().stream().map(Key::tableId).distinct();
     }
 
     void removeTable(TableId tableId) {
-        for (Key key : List.copyOf(entriesByKey.keySet())) {
+        for (Key key : List.copyOf(offsetsByKey.keySet())) {
             if (key.tableId().equals(tableId)) {
-                entriesByKey.remove(key);
+                deleteOverrides(offsetsByKey.remove(key));
                 storedEntries.deleteValue(key.encodeKey());
             }
         }
@@ -175,8 +243,17 @@ final class OffsetStore {
     }
 
     private void putEntry(Entry entry) {
-        entriesByKey.put(entry.key(), entry);
+        deleteOverrides(offsetsByKey.put(entry.key(), new Offsets(entry)));
         storedEntries.putValue(entry.key().encodeKey(), entry);
+    }
+
+    private void deleteOverrides(@Nullable Offsets replaced) {
+        if (replaced != null) {
+            replaced.overrides
+                    .keySet()
+                    .forEach(partition ->
+                            storedPositions.deleteValue(replaced.entry.key().encodeKey(partition)));
+        }
     }
 
     private static long getDefaultOffset(OffsetRequest request, int partition) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// Spreads the partitions of one job over nodes by their record rates, with few moves. Confined to the event
@@ -42,7 +43,9 @@ final class PartitionBalancer {
     /// Gives every partition an owner, and then moves at most one to even the load.
     ///
     /// @param candidates the responsive nodes, in order of preference for a new task
-    void assignPartitions(Set<Integer> partitions, List<NodeId> candidates, int maxTaskCount) {
+    /// @param hasSpareCapacity whether the task of a node keeps up, so that a move would only delay records
+    void assignPartitions(
+            Set<Integer> partitions, List<NodeId> candidates, int maxTaskCount, Predicate<NodeId> hasSpareCapacity) {
         Set<NodeId> currentOwners = new HashSet<>(ownersByPartition.values());
         Map<NodeId, Long> loadsByNode = new LinkedHashMap<>();
         Stream.concat(candidates.stream().filter(currentOwners::contains), candidates.stream())
@@ -63,17 +66,18 @@ final class PartitionBalancer {
                 loadsByNode.merge(lightest, getWeight(partition), Long::sum);
             }
         }
-        reduceSkew(loadsByNode);
+        reduceSkew(loadsByNode, hasSpareCapacity);
     }
 
-    private void reduceSkew(Map<NodeId, Long> loadsByNode) {
+    private void reduceSkew(Map<NodeId, Long> loadsByNode, Predicate<NodeId> hasSpareCapacity) {
         Map.Entry<NodeId, Long> lightest = Collections.min(loadsByNode.entrySet(), Map.Entry.comparingByValue());
         Map.Entry<NodeId, Long> heaviest = Collections.max(loadsByNode.entrySet(), Map.Entry.comparingByValue());
         double meanLoad = loadsByNode.values().stream()
                 .mapToLong(Long::longValue)
                 .average()
                 .orElseThrow();
-        if (heaviest.getValue() <= MAX_LOAD_OVER_MEAN * meanLoad && lightest.getValue() > 0) {
+        if (lightest.getValue() > 0
+                && (heaviest.getValue() <= MAX_LOAD_OVER_MEAN * meanLoad || hasSpareCapacity.test(heaviest.getKey()))) {
             return;
         }
         // Only a partition lighter than the gap narrows it, so moves end unless the weights change.

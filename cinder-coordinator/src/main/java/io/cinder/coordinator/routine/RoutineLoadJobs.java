@@ -212,6 +212,10 @@ public final class RoutineLoadJobs {
         return job.spec().partitions().isEmpty() ? stored : stored.selectPartitions(job.spec()::consumesPartition);
     }
 
+    TopicOffsets selectOffsets(RoutineLoadJob job, List<Integer> partitions) {
+        return offsets.selectOffsets(job, partitions);
+    }
+
     void putJob(RoutineLoadJob job) {
         jobIds.advanceTo(job.getId());
         jobsById.put(job.getId(), job);

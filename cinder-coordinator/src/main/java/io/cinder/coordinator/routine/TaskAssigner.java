@@ -118,13 +118,23 @@ public final class TaskAssigner {
             placement.nextSampleMillis = logTimeMillis + RATE_SAMPLE_MILLIS;
         }
         placement.balancer.assignPartitions(
-                offsets.keySet(), candidates, job.spec().maxTaskCount());
+                offsets.keySet(),
+                candidates,
+                job.spec().getTaskLimit(offsets.size()),
+                nodeId -> hasSpareCapacity(nodeId, job));
         // The monitor runs beside a task, whose failures show whether their node reaches the brokers.
         Predicate<NodeId> hasTask =
                 nodeId -> !placement.balancer.getPartitions(nodeId).isEmpty();
         if (placement.monitor == null || !hasTask.test(placement.monitor)) {
             placement.monitor = candidates.stream().filter(hasTask).findFirst().orElse(candidates.getFirst());
         }
+    }
+
+    private boolean hasSpareCapacity(NodeId nodeId, RoutineLoadJob job) {
+        Poll poll = pollsByNode.get(nodeId);
+        return poll != null
+                && poll.request().tasks().stream()
+                        .noneMatch(task -> task.jobId() == job.getId() && !task.hasSpareCapacity());
     }
 
     private Optional<Assignment> findAssignment(RoutineLoadJob job, NodeId nodeId) {
@@ -135,7 +145,11 @@ public final class TaskAssigner {
         return partitions.isEmpty() && !monitorsTopic
                 ? Optional.empty()
                 : Optional.of(new Assignment(
-                        job, jobs.getOffsets(job), partitions, monitorsTopic, placement.suspensions.getLastError()));
+                        job,
+                        monitorsTopic ? jobs.getOffsets(job) : jobs.selectOffsets(job, partitions),
+                        partitions,
+                        monitorsTopic,
+                        placement.suspensions.getLastError()));
     }
 
     private JobPlacement getPlacement(long jobId) {

@@ -14,6 +14,17 @@ public interface KeyValueStore {
     /// Visits the entries from `fromKey` up to but excluding `toKey`, in unsigned order.
     void scanRange(Keyspace keyspace, byte[] fromKey, byte[] toKey, EntryVisitor visitor);
 
+    /// Returns a task for a worker that is like [#scanRange], but may miss later writes.
+    default Runnable createScanTask(Keyspace keyspace, byte[] fromKey, byte[] toKey, EntryVisitor visitor) {
+        return () -> scanRange(keyspace, fromKey, toKey, visitor);
+    }
+
+    /// Announces a [#getValue], which another thread may then do in advance. No result depends on it.
+    default void prefetchValue(Keyspace keyspace, byte[] key) {}
+
+    /// Starts the announced reads, which otherwise wait for further ones.
+    default void startPrefetches() {}
+
     /// Applies `mutations` atomically and in order.
     void writeBatch(List<Mutation> mutations);
 

@@ -35,6 +35,9 @@ final class RocksDbOptions implements AutoCloseable {
     /// Spreads the writeback of a new file, for which a sync of the Raft log would otherwise wait.
     private static final long WRITEBACK_INTERVAL_BYTES = 1 << 20;
 
+    /// Each checkpoint writes up to four files, and each compaction of them rewrites the whole next level.
+    private static final int LEVEL0_FILE_COUNT = 12;
+
     private final Cache blockCache = new LRUCache(BLOCK_CACHE_BYTES);
     private final Filter labelFilter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final DBOptions databaseOptions = new DBOptions()
@@ -74,7 +77,11 @@ final class RocksDbOptions implements AutoCloseable {
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setCacheIndexAndFilterBlocks(true)
                 .setPinL0FilterAndIndexBlocksInCache(true);
-        var options = new ColumnFamilyOptions().setCompressionType(CompressionType.LZ4_COMPRESSION);
+        var options = new ColumnFamilyOptions()
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setLevel0FileNumCompactionTrigger(LEVEL0_FILE_COUNT)
+                .setLevel0SlowdownWritesTrigger(3 * LEVEL0_FILE_COUNT)
+                .setLevel0StopWritesTrigger(5 * LEVEL0_FILE_COUNT);
         if (keyspace == KeyValueStore.Keyspace.LABELS) {
             table.setFilterPolicy(labelFilter).setPartitionFilters(true);
             options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_SIZE_RATIO);

@@ -3,7 +3,9 @@ package io.cinder.coordinator.store;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
+import com.google.common.collect.PeekingIterator;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.cinder.coordinator.store.KeyValueStore.Keyspace;
@@ -14,15 +16,16 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -42,12 +45,18 @@ import org.rocksdb.WriteOptions;
 /// A store in RocksDB, with one column family per keyspace and no write-ahead log.
 ///
 /// The directory `store` is a working copy, which each restore rebuilds from hard links to a checkpoint. The event loop
-/// owns the database; the monitor only keeps it from closing under a worker. A thread of the store inserts its writes.
+/// owns the database; the monitor only keeps it from closing under a worker. Threads of the store insert its
+/// writes, and read labels in advance.
 public final class RocksDbStore implements CheckpointStore, AutoCloseable {
     private static final String WORKING_DIRECTORY = "store";
 
-    /// Three seconds of pushes at the highest rate, in 6 MB.
-    private static final int MAX_ABSENT_LABEL_COUNT = 60_000;
+    /// Enough reads in flight for a disk to serve the labels that are not in memory.
+    private static final int READER_THREAD_COUNT = 8;
+
+    /// Flushing this many keys takes about 20 ms.
+    private static final int MAX_UNFLUSHED_KEY_COUNT = 20_000;
+
+    private static final int MAX_FLUSH_COUNT = 3;
 
     /// Labels hold no row values.
     private static final List<Keyspace> ERASED_KEYSPACES = List.of(Keyspace.STATE, Keyspace.HISTORY);
@@ -63,8 +72,14 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
             EnumSet.allOf(Keyspace.class),
             keyspace -> new WriteBuffer(writerThread, batch -> insertBatch(keyspace, batch))));
 
-    /// The labels that the database lacked, until they are written. A push looks up its new label three times.
-    private final SequencedSet<StoreKey> absentLabelKeys = new LinkedHashSet<>();
+    private final ExecutorService readerThreads = Executors.newFixedThreadPool(
+            READER_THREAD_COUNT,
+            Thread.ofPlatform().name("store-reader").daemon().factory());
+
+    /// Other threads hold it for reading while they use `database`.
+    private final ReadWriteLock openLock = new ReentrantReadWriteLock();
+
+    private ReadCache labelCache = new ReadCache(readerThreads, this::readLabel);
 
     private @Nullable RocksDB database;
     private Consumer<CinderException> readFailureListener = _ -> {};
@@ -81,10 +96,9 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
     @Override
     public byte @Nullable [] getValue(Keyspace keyspace, byte[] key) {
         var storeKey = new StoreKey(key);
-        if (keyspace == Keyspace.LABELS && absentLabelKeys.contains(storeKey)) {
-            return null;
-        }
-        Mutation buffered = getWriteBuffer(keyspace).findMutation(storeKey);
+        Mutation buffered = keyspace == Keyspace.LABELS && labelCache.containsKey(storeKey)
+                ? null
+                : getWriteBuffer(keyspace).findMutation(storeKey);
         if (buffered != null) {
             return buffered.value();
         }
@@ -92,35 +106,100 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
             return null;
         }
         try {
-            byte[] value = database.get(getColumnFamily(keyspace), key);
-            if (value == null
-                    && keyspace == Keyspace.LABELS
-                    && absentLabelKeys.add(storeKey)
-                    && absentLabelKeys.size() > MAX_ABSENT_LABEL_COUNT) {
-                absentLabelKeys.removeFirst();
-            }
-            return value;
+            return keyspace == Keyspace.LABELS
+                    ? labelCache.getValue(storeKey)
+                    : database.get(getColumnFamily(keyspace), key);
         } catch (RocksDBException failure) {
             throw reportReadFailure("read", failure);
         }
     }
 
     @Override
+    public void prefetchValue(Keyspace keyspace, byte[] key) {
+        var storeKey = new StoreKey(key);
+        if (keyspace == Keyspace.LABELS
+                && !labelCache.containsKey(storeKey)
+                && getWriteBuffer(keyspace).findMutation(storeKey) == null) {
+            labelCache.prefetchValue(storeKey);
+        }
+    }
+
+    @Override
+    public void startPrefetches() {
+        labelCache.startPrefetches();
+    }
+
+    @Override
     public void scanRange(Keyspace keyspace, byte[] fromKey, byte[] toKey, EntryVisitor visitor) {
+        try {
+            scanDatabase(keyspace, fromKey, toKey, getWriteBuffer(keyspace).copyRange(fromKey, toKey), visitor);
+        } catch (RocksDBException failure) {
+            throw reportReadFailure("scan", failure);
+        }
+    }
+
+    @Override
+    public Runnable createScanTask(Keyspace keyspace, byte[] fromKey, byte[] toKey, EntryVisitor visitor) {
+        List<Mutation> buffered = getWriteBuffer(keyspace).copyRange(fromKey, toKey);
+        return () -> {
+            openLock.readLock().lock();
+            try {
+                scanDatabase(keyspace, fromKey, toKey, buffered, visitor);
+            } catch (RocksDBException failure) {
+                throw translateFailure("scan", WORKING_DIRECTORY, failure);
+            } finally {
+                openLock.readLock().unlock();
+            }
+        };
+    }
+
+    /// Visits the entries of the database, with the sorted changes in `buffered` applied.
+    private void scanDatabase(
+            Keyspace keyspace, byte[] fromKey, byte[] toKey, List<Mutation> buffered, EntryVisitor visitor)
+            throws RocksDBException {
         if (database == null) {
             return;
         }
-        drainWriteBuffer(keyspace);
+        PeekingIterator<Mutation> changes = Iterators.peekingIterator(buffered.iterator());
         try (var upperBound = new Slice(toKey);
                 ReadOptions readOptions = new ReadOptions().setIterateUpperBound(upperBound);
                 RocksIterator iterator = database.newIterator(getColumnFamily(keyspace), readOptions)) {
             iterator.seek(fromKey);
-            while (iterator.isValid() && visitor.visitEntry(iterator.key(), iterator.value())) {
-                iterator.next();
+            byte[] key = readKey(iterator);
+            while (key != null || changes.hasNext()) {
+                int order = key == null
+                        ? 1
+                        : changes.hasNext()
+                                ? Arrays.compareUnsigned(key, changes.peek().key())
+                                : -1;
+                Mutation entry =
+                        order < 0 ? new Mutation(keyspace, requireNonNull(key), iterator.value()) : changes.next();
+                if (entry.value() != null && !visitor.visitEntry(entry.key(), entry.value())) {
+                    return;
+                }
+                if (order <= 0) {
+                    iterator.next();
+                    key = readKey(iterator);
+                }
             }
-            iterator.status();
-        } catch (RocksDBException failure) {
-            throw reportReadFailure("scan", failure);
+        }
+    }
+
+    /// Returns null at the end.
+    private static byte @Nullable [] readKey(RocksIterator iterator) throws RocksDBException {
+        if (iterator.isValid()) {
+            return iterator.key();
+        }
+        iterator.status();
+        return null;
+    }
+
+    private byte @Nullable [] readLabel(byte[] key) throws RocksDBException {
+        openLock.readLock().lock();
+        try {
+            return database == null ? null : database.get(getColumnFamily(Keyspace.LABELS), key);
+        } finally {
+            openLock.readLock().unlock();
         }
     }
 
@@ -130,7 +209,7 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
             for (Mutation mutation : mutations) {
                 var key = new StoreKey(mutation.key());
                 if (mutation.keyspace() == Keyspace.LABELS) {
-                    absentLabelKeys.remove(key);
+                    labelCache.removeKey(key);
                 }
                 getWriteBuffer(mutation.keyspace()).addMutation(key, mutation);
             }
@@ -150,7 +229,14 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
             return;
         }
         try (var flushOptions = new FlushOptions()) {
-            database.flush(flushOptions, columnFamilies);
+            // The event loop waits while a checkpoint flushes what was written during the last flush.
+            for (int count = 0; count < MAX_FLUSH_COUNT; count++) {
+                database.flush(flushOptions, columnFamilies);
+                if (database.getAggregatedLongProperty("rocksdb.num-entries-active-mem-table")
+                        < MAX_UNFLUSHED_KEY_COUNT) {
+                    break;
+                }
+            }
         } catch (RocksDBException failure) {
             throw translateFailure("flush", WORKING_DIRECTORY, failure);
         }
@@ -197,8 +283,9 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
 
     @Override
     public synchronized void restoreCheckpoint(@Nullable String directory) {
-        closeDatabase();
+        openLock.writeLock().lock();
         try {
+            closeDatabase();
             Path workingDirectory = Files.createDirectories(dataDirectory.resolve(WORKING_DIRECTORY));
             MoreFiles.deleteDirectoryContents(workingDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
             if (directory != null) {
@@ -211,6 +298,8 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
                     columnFamilies);
         } catch (IOException | RocksDBException failure) {
             throw translateFailure("restore", WORKING_DIRECTORY, failure);
+        } finally {
+            openLock.writeLock().unlock();
         }
     }
 
@@ -223,7 +312,13 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        closeDatabase();
+        openLock.writeLock().lock();
+        try {
+            closeDatabase();
+        } finally {
+            openLock.writeLock().unlock();
+        }
+        readerThreads.shutdown();
         writerThread.shutdown();
         writeOptions.close();
         options.close();
@@ -289,7 +384,7 @@ public final class RocksDbStore implements CheckpointStore, AutoCloseable {
             database = null;
         }
         columnFamilies.clear();
-        absentLabelKeys.clear();
+        labelCache = new ReadCache(readerThreads, this::readLabel);
     }
 
     @SuppressWarnings("EnumOrdinal") // The list is built from Keyspace.values().

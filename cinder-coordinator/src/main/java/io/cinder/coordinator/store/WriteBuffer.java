@@ -3,14 +3,17 @@ package io.cinder.coordinator.store;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.coordinator.store.KeyValueStore.Mutation;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -19,7 +22,7 @@ import org.rocksdb.RocksDBException;
 ///
 /// RocksDB inserts many sorted keys for much less each, and a key that every entry overwrites only once.
 final class WriteBuffer {
-    /// Inserting this many keys takes about a millisecond, which a scan may have to wait for.
+    /// Inserting this many keys takes about a millisecond.
     private static final int BATCH_KEY_COUNT = 512;
 
     /// Beyond this, the event loop waits for the database.
@@ -51,6 +54,20 @@ final class WriteBuffer {
             mutation = batches.next().mutations().get(key);
         }
         return mutation;
+    }
+
+    /// Returns the newest changes from `fromKey` up to but excluding `toKey`, in key order.
+    List<Mutation> copyRange(byte[] fromKey, byte[] toKey) {
+        Map<StoreKey, Mutation> range = new TreeMap<>();
+        BiConsumer<StoreKey, Mutation> collector = (key, mutation) -> {
+            if (Arrays.compareUnsigned(mutation.key(), fromKey) >= 0
+                    && Arrays.compareUnsigned(mutation.key(), toKey) < 0) {
+                range.put(key, mutation);
+            }
+        };
+        queuedBatches.forEach(batch -> batch.mutations().forEach(collector));
+        mutations.forEach(collector);
+        return List.copyOf(range.values());
     }
 
     /// May throw the failure of an earlier insertion.

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.transaction;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
@@ -53,9 +54,11 @@ public record OpenTransaction(
     }
 
     int getRecordedSegmentCount() {
-        return getRecordedManifests().stream()
-                .mapToInt(TabletManifest::segmentCount)
-                .sum();
+        return twoPhase == null
+                ? 0
+                : getRecordedManifests().stream()
+                        .mapToInt(TabletManifest::segmentCount)
+                        .sum();
     }
 
     /// Returns the node without which the transaction cannot continue. One that waits for its client has none.
@@ -141,6 +144,6 @@ public record OpenTransaction(
                 twoPhase != null,
                 tableName,
                 beginIndex,
-                request.otherTargets().stream().map(WriteTarget::tableId).toList());
+                List.copyOf(Lists.transform(request.otherTargets(), WriteTarget::tableId)));
     }
 }

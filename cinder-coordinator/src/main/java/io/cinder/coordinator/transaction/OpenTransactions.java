@@ -183,7 +183,9 @@ public final class OpenTransactions {
 
     /// Returns the open transactions with this label, oldest first.
     List<OpenTransaction> copyAttempts(DatabaseId databaseId, @Nullable Label label) {
-        return label == null ? List.of() : List.copyOf(transactionsByLabel.get(new LabelKey(databaseId, label)));
+        return label == null || transactionsByLabel.isEmpty()
+                ? List.of()
+                : List.copyOf(transactionsByLabel.get(new LabelKey(databaseId, label)));
     }
 
     Optional<OpenTransaction> findByRequest(BeginTransaction request) {

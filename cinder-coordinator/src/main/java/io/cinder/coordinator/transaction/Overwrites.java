@@ -2,6 +2,8 @@ package io.cinder.coordinator.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
@@ -86,9 +88,13 @@ public final class Overwrites implements CommitCondition {
     /// The new rows may derive from the old ones, so the commit would undo a concurrent load or removal.
     @Override
     public Optional<String> findViolation(OpenTransaction transaction, CommitTransaction commit) {
-        return listOverwriteTargets(transaction).stream()
-                .flatMap(target -> findViolation(transaction, target).stream())
-                .findFirst();
+        for (WriteTarget target : listOverwriteTargets(transaction)) {
+            Optional<String> violation = findViolation(transaction, target);
+            if (violation.isPresent()) {
+                return violation;
+            }
+        }
+        return Optional.empty();
     }
 
     private Optional<String> findViolation(OpenTransaction transaction, WriteTarget target) {
@@ -164,9 +170,8 @@ public final class Overwrites implements CommitCondition {
     }
 
     private static List<WriteTarget> listOverwriteTargets(OpenTransaction transaction) {
-        return transaction.request().listTargets().stream()
-                .filter(target -> target.overwrite() != null)
-                .toList();
+        return ImmutableList.copyOf(
+                Iterables.filter(transaction.request().listTargets(), target -> target.overwrite() != null));
     }
 
     /// Releases the staged partitions of a transaction that has aborted.

@@ -8,6 +8,7 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.protocol.transaction.ReserveTransaction;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -47,15 +48,17 @@ public final class ReservationService {
         this.ids = transactions.getIds();
     }
 
-    public CompletableFuture<ReserveTransaction.Response> reserveTransaction(ReserveTransaction request) {
+    CompletableFuture<ReserveTransaction.Response> reserveTransaction(
+            ReserveTransaction request, Duration batchInterval) {
         Optional<List<TableState>> tables = commands.findTablesIfUncontested(request.begin());
         if (tables.isEmpty() || waiters.size() >= MAX_RANGE_SIZE) {
             return batcher.submitCommand(request.begin())
-                    .thenApply(outcome -> new ReserveTransaction.Response(outcome, false));
+                    .thenApply(outcome -> new ReserveTransaction.Response(outcome, false, batchInterval));
         }
         return takeId().thenApply(id -> new ReserveTransaction.Response(
                 new BeginTransaction.Started(id, TransactionCommands.listLayoutVersions(tables.get()), List.of()),
-                true));
+                true,
+                batchInterval));
     }
 
     /// Returns about how many pushes run under an ID that is still only reserved.

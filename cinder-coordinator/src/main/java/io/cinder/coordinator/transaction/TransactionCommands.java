@@ -1,5 +1,6 @@
 package io.cinder.coordinator.transaction;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
@@ -95,13 +96,12 @@ public final class TransactionCommands {
     }
 
     static List<Long> listLayoutVersions(List<TableState> tables) {
-        return tables.stream().map(TableState::getLayoutVersion).toList();
+        return List.copyOf(Lists.transform(tables, TableState::getLayoutVersion));
     }
 
     /// Returns the table of each target. Throws `TABLE_NOT_FOUND` if one fails the [TableNameCondition].
     List<TableState> getTables(BeginTransaction command) {
-        List<TableState> tables =
-                command.listTargets().stream().map(names::getTable).toList();
+        List<TableState> tables = List.copyOf(Lists.transform(command.listTargets(), names::getTable));
         if (tables.size() > 1 || command.isExtensible()) {
             checkTargets(tables.getFirst().getDescriptor().databaseId(), command);
         }
@@ -141,8 +141,8 @@ public final class TransactionCommands {
                 || !nodes.isCurrent(command.loader())
                 || !hasValidTimeout(command)
                 || isAtCapacity()
-                || command.listTargets().stream()
-                        .anyMatch(target -> names.findTable(target).isEmpty())) {
+                || Iterables.any(
+                        command.listTargets(), target -> names.findTable(target).isEmpty())) {
             return Optional.empty();
         }
         return Optional.of(getTables(command))

@@ -1,6 +1,7 @@
 package io.cinder.coordinator.transaction;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.label.LabelTable;
@@ -126,7 +127,7 @@ public final class TransactionCommitter {
         overwrites.replacePartitions(transaction);
         Label label = commit.label();
         if (label != null) {
-            labels.addLoad(label, commit);
+            labels.addLoad(label, commit, /* isOnePhase= */ transaction.twoPhase() == null);
         }
         for (Label marker : listMarkers(commit)) {
             labels.addLabel(
@@ -135,11 +136,9 @@ public final class TransactionCommitter {
                     transaction.id(),
                     Objects.requireNonNull(commit.markers()).fingerprint());
         }
-        List<TableState> tables = commit.listWrites().stream()
-                .map(write -> catalog.getTable(write.tableId()))
-                .toList();
-        long[] removalCounts =
-                tables.stream().mapToLong(TableState::getRemovalCount).toArray();
+        List<TableState> tables =
+                List.copyOf(Lists.transform(commit.listWrites(), write -> catalog.getTable(write.tableId())));
+        long[] removalCounts = Longs.toArray(Lists.transform(tables, TableState::getRemovalCount));
         transactions.closeTransaction(
                 transaction,
                 new TransactionRecord.Committed(

@@ -41,7 +41,7 @@ import java.util.stream.Stream;
 /// as its label, because a client that restores an old state repeats the commit by ID.
 public final class TransactionHistory {
     /// Takes the event loop a few milliseconds.
-    private static final int MAX_EXPIRED_PER_PASS = 500;
+    private static final int MAX_EXPIRED_PER_PASS = 1_000;
 
     /// Takes the event loop a few milliseconds.
     private static final int MAX_SCANNED_PER_ERASURE = 4000;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
@@ -15,11 +16,15 @@ import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transaction.AbortTransaction;
 import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.transaction.PushBatch;
+import io.cinder.protocol.transaction.PushCommand;
 import io.cinder.protocol.transaction.ReserveTransaction;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -46,6 +51,11 @@ class AdmittingRpcTest {
         var rpc = new AdmittingRpc(leader.getRpc());
         rpc.registerHandler(AbortTransaction.class, _ -> commit);
         rpc.registerHandler(
+                PushBatch.class,
+                batch -> CompletableFuture.completedFuture(new PushBatch.Response(
+                        Collections.nCopies(batch.reservations().size(), new PushBatch.Begun()),
+                        Collections.nCopies(batch.commands().size(), new PushBatch.Begun()))));
+        rpc.registerHandler(
                 ReserveTransaction.class,
                 _ -> CompletableFuture.completedFuture(new ReserveTransaction.Response(
                         new BeginTransaction.Started(new TransactionId(1), List.of(1L), List.of()), true)));
@@ -62,6 +72,17 @@ class AdmittingRpcTest {
         commit.complete(Empty.INSTANCE);
         lastCommands.forEach(simulation::await);
         assertThat(simulation.await(callLeader(RESERVATION)).isDeferred()).isTrue();
+    }
+
+    @Test
+    void removesReservationsFromBatchWhileManyCommandsWait() {
+        List<PushCommand<?>> begins =
+                List.of(new DeferredBegin(new TransactionId(1), new DatabaseId(1), List.of(1), RESERVATION.begin()));
+        sendCommands(AdmittingRpc.MAX_PENDING_COMMAND_COUNT);
+
+        assertRefused(new PushBatch(List.of(RESERVATION), List.of()), ErrorCode.OVERLOADED);
+        assertThat(simulation.await(callLeader(new PushBatch(List.of(RESERVATION), begins))))
+                .isEqualTo(new PushBatch.Response(List.of(), List.of(new PushBatch.Begun())));
     }
 
     @Test

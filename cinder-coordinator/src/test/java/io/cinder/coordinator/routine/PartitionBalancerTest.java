@@ -14,6 +14,7 @@ class PartitionBalancerTest {
     private static final List<NodeId> NODES = List.of(new NodeId(1), new NodeId(2), new NodeId(3));
 
     private final PartitionBalancer balancer = new PartitionBalancer();
+    private boolean hasSpareCapacity;
 
     @Test
     void movesOnlyThePartitionsOfAFailedNode() {
@@ -29,9 +30,18 @@ class PartitionBalancerTest {
         assertThat(runPasses(NODES, 3)).hasToString("[[0], [1, 3, 4], [2, 5]]");
     }
 
+    @Test
+    void leavesHotPartitionWithTaskThatKeepsUp() {
+        hasSpareCapacity = true;
+        balancer.sampleOffsets(Map.of(0, 0L));
+        runPasses(NODES, 3);
+        balancer.sampleOffsets(Map.of(0, 1_000L));
+        assertThat(runPasses(NODES, 3)).hasToString("[[0, 3], [1, 4], [2, 5]]");
+    }
+
     private List<List<Integer>> runPasses(List<NodeId> candidates, int maxTaskCount) {
         for (int pass = 0; pass < 10; pass++) {
-            balancer.assignPartitions(PARTITIONS, candidates, maxTaskCount);
+            balancer.assignPartitions(PARTITIONS, candidates, maxTaskCount, _ -> hasSpareCapacity);
         }
         return NODES.stream().map(balancer::getPartitions).toList();
     }

@@ -123,7 +123,8 @@ final class LargeCluster {
                 Duration.ofSeconds(60),
                 defaults.publishFeedBytes(),
                 defaults.assignmentPageSize(),
-                defaults.targetTabletBytes());
+                defaults.targetTabletBytes(),
+                defaults.maxPushMessagesPerSecond());
     }
 
     private record UnmeteredWorkers(Workers workers, TaskMeter meter) implements Workers {

@@ -71,13 +71,14 @@ class RocksDbStoreTest {
         NavigableMap<Long, Long> expected = new TreeMap<>();
         for (long step = 0; step < 60_000; step++) {
             long key = random.nextLong(3_000);
+            store.prefetchValue(Keyspace.LABELS, Longs.toByteArray(random.nextLong(3_000)));
             byte[] stored = store.getValue(Keyspace.LABELS, Longs.toByteArray(key));
             assertThat(stored == null ? null : Longs.fromByteArray(stored)).isEqualTo(expected.get(key));
             Long value = random.nextInt(3) == 0 ? null : step;
             expected.compute(key, (_, _) -> value);
             store.writeBatch(List.of(new Mutation(
                     Keyspace.LABELS, Longs.toByteArray(key), value == null ? null : Longs.toByteArray(value))));
-            if (step % 7_000 == 0) {
+            if (step % 700 == 0) {
                 Map<Long, Long> scanned = new TreeMap<>();
                 store.scanRange(
                         Keyspace.LABELS,
@@ -88,6 +89,21 @@ class RocksDbStoreTest {
                 assertThat(scanned).isEqualTo(expected);
             }
         }
+    }
+
+    @Test
+    void reportsDamageThatPrefetchMet() throws IOException, InterruptedException {
+        putKeys(Keyspace.LABELS, 1);
+        store.createCheckpoint("checkpoint");
+        store.restoreCheckpoint("checkpoint");
+        flipBit(findCheckpointFile(".sst"));
+
+        store.prefetchValue(Keyspace.LABELS, new byte[] {1});
+        store.startPrefetches();
+        Thread.sleep(50);
+
+        assertThatThrownBy(() -> store.getValue(Keyspace.LABELS, new byte[] {1}))
+                .hasMessageContaining("Cannot read");
     }
 
     @Test

@@ -51,6 +51,9 @@ final class ConsumerTask {
     /// A batch that took longer waited for the brokers, and used no processor.
     private static final long MAX_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
 
+    /// A task with this many full batches in a row has more than a burst or its own start to catch up on.
+    private static final int MIN_BACKLOG_BATCH_COUNT = 10;
+
     /// @param mapping only a worker may call it
     private record Binding(TaskContext.Target target, Supplier<RowMapping> mapping) {}
 
@@ -70,6 +73,9 @@ final class ConsumerTask {
     private String outage = "";
     private volatile boolean stopped;
     private long stopNanos;
+
+    /// The full batches since the last one that was not.
+    private int fullBatchCount;
 
     /// @param previous the node's last task of the job, whose failure is reported until this one has made a round
     ///     trip
@@ -115,7 +121,7 @@ final class ConsumerTask {
     }
 
     PollRoutineTasks.TaskReport getReport() {
-        return health.createReport(job.getId(), partitions);
+        return health.createReport(job.getId(), partitions, fullBatchCount < MIN_BACKLOG_BATCH_COUNT);
     }
 
     /// Runs on a worker. Binding turns `NOW()` into a constant, so a mapping that uses it is bound for each
@@ -150,7 +156,10 @@ final class ConsumerTask {
                     .thenCompose(batch -> encodeBatch(binding, batch).thenApply(result -> {
                         outage = batch.getOutage();
                         if (batch.getMemoryBytes() >= maxBytes) {
+                            fullBatchCount = Math.min(fullBatchCount + 1, MIN_BACKLOG_BATCH_COUNT);
                             yieldToPushes(startNanos);
+                        } else {
+                            fullBatchCount = 0;
                         }
                         return result;
                     }));

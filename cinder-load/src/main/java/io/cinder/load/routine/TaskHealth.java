@@ -46,8 +46,8 @@ final class TaskHealth {
         }
     }
 
-    PollRoutineTasks.TaskReport createReport(long jobId, List<Integer> partitions) {
+    PollRoutineTasks.TaskReport createReport(long jobId, List<Integer> partitions, boolean hasSpareCapacity) {
         return new PollRoutineTasks.TaskReport(
-                jobId, partitions, lastError, TimeUnit.NANOSECONDS.toMillis(stalledNanos));
+                jobId, partitions, lastError, TimeUnit.NANOSECONDS.toMillis(stalledNanos), hasSpareCapacity);
     }
 }

@@ -13,6 +13,8 @@ import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.AbortTransaction;
+import io.cinder.protocol.transaction.PushClient;
+import io.cinder.protocol.transaction.PushRequest;
 import io.cinder.protocol.transaction.ReportOpenTransactions;
 import io.cinder.protocol.transaction.WriteTarget;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -30,6 +32,7 @@ record TransactionContext(
         NodeContext node,
         TransactionConfig config,
         LoadMemory memory,
+        PushClient pushClient,
         RunningTransactions running,
         SmallWriteCounter smallWrites,
         Counter droppedPrepares,
@@ -44,7 +47,9 @@ record TransactionContext(
     }
 
     <R> CompletableFuture<R> callCoordinator(LeaderRequest<R> request) {
-        return node.coordinator().call(request, config.coordinatorTimeout());
+        return request instanceof PushRequest<R> pushRequest
+                ? pushClient.callLeader(pushRequest)
+                : node.coordinator().call(request, config.coordinatorTimeout());
     }
 
     /// Returns the cached table, unless it is older than `layoutVersion`.

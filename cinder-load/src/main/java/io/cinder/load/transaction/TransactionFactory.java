@@ -22,6 +22,7 @@ import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.transaction.PushClient;
 import io.cinder.protocol.transaction.ReportOpenTransactions;
 import io.cinder.protocol.transaction.ReserveTransaction;
 import io.cinder.protocol.transaction.WriteTarget;
@@ -54,6 +55,7 @@ public final class TransactionFactory {
                 node,
                 config,
                 memory,
+                new PushClient(node.environment().scheduler(), node.coordinator(), config.coordinatorTimeout()),
                 new RunningTransactions(),
                 new SmallWriteCounter(),
                 droppedPrepares,

@@ -31,19 +31,27 @@ final class TransactionRegistration {
 
     /// Completes when the begin is in the log.
     CompletableFuture<?> logBegin() {
-        timer.cancel();
-        return deferredBegin == null
-                ? CompletableFuture.completedFuture(Empty.INSTANCE)
-                : context.callCoordinator(deferredBegin).thenRun(() -> deferredBegin = null);
+        return sendBegin(deferredBegin);
     }
 
     /// A failure needs no handling, because the commit repeats the begin.
     void logBeginInBackground() {
-        Futures.addCallback(logBegin(), context.getScheduler(), _ -> {}, _ -> {});
+        Futures.addCallback(
+                sendBegin(deferredBegin == null ? null : deferredBegin.allowWaiting()),
+                context.getScheduler(),
+                _ -> {},
+                _ -> {});
     }
 
     Command<CommitTransaction.Response> createCommitCommand(CommitTransaction commit) {
         timer.cancel();
         return deferredBegin == null ? commit : new BeginAndCommit(deferredBegin, commit);
+    }
+
+    private CompletableFuture<?> sendBegin(@Nullable DeferredBegin command) {
+        timer.cancel();
+        return command == null
+                ? CompletableFuture.completedFuture(Empty.INSTANCE)
+                : context.callCoordinator(command).thenRun(() -> deferredBegin = null);
     }
 }

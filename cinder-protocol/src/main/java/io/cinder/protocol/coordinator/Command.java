@@ -15,4 +15,9 @@ public interface Command<R> extends LeaderRequest<R> {
     default boolean startsEntry() {
         return false;
     }
+
+    /// Returns whether no client waits for the command, so that it can wait for the entry of another one.
+    default boolean mayWait() {
+        return false;
+    }
 }

@@ -13,6 +13,7 @@ import io.cinder.protocol.ddl.DdlCommand;
 import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.membership.RegisterNode;
 import io.cinder.protocol.rpc.Rpc;
+import io.cinder.protocol.transaction.PushBatch;
 import io.cinder.protocol.transaction.ReserveTransaction;
 import io.cinder.protocol.transport.Address;
 import io.cinder.protocol.transport.TrafficClass;
@@ -93,6 +94,11 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         this.lastAnswerNanos = nextProbeNanos;
         this.lastAnsweredProbeNanos = nextProbeNanos;
         rpc.addUnreachableListener(TrafficClass.CONTROL, this::forgetRoute);
+    }
+
+    /// Returns whether a request that fails with `code` is sent again, to the next confirmed leader.
+    public static boolean isRetried(ErrorCode code) {
+        return RETRIED_CODES.contains(code);
     }
 
     @Override
@@ -273,12 +279,14 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         }
 
         boolean needsQuorum() {
-            return request instanceof Command || request instanceof LinearizableRead;
+            return request instanceof Command
+                    || request instanceof LinearizableRead
+                    || (request instanceof PushBatch batch && !batch.commands().isEmpty());
         }
 
         /// The answer to a reservation proves no quorum, but needs one whenever the leader has to log further IDs.
         boolean mayAwaitQuorum() {
-            return needsQuorum() || request instanceof ReserveTransaction;
+            return needsQuorum() || request instanceof ReserveTransaction || request instanceof PushBatch;
         }
 
         /// A node records its epoch before it writes any data in it. It records a statement before it acknowledges
@@ -347,7 +355,7 @@ public final class RetryingCoordinatorClient implements CoordinatorClient {
         }
 
         private void onAttemptFailed(LeaderRoute route, CinderException failure) {
-            if (!RETRIED_CODES.contains(failure.getCode())) {
+            if (!isRetried(failure.getCode())) {
                 failCall(failure);
                 return;
             }

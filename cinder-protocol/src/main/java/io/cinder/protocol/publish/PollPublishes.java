@@ -22,8 +22,14 @@ public record PollPublishes(
     public sealed interface Response {}
 
     /// All of the node's events in the log from `afterIndex + 1` to `throughIndex`, in order.
+    ///
+    /// @param isSourceBusy the node should send its next poll to another coordinator
     @TypeId(1)
-    public record Events(long throughIndex, List<PublishEvent> events) implements Response {}
+    public record Events(long throughIndex, List<PublishEvent> events, boolean isSourceBusy) implements Response {
+        public Events(long throughIndex, List<PublishEvent> events) {
+            this(throughIndex, events, /* isSourceBusy= */ false);
+        }
+    }
 
     /// This coordinator no longer has the events. The node continues with [ReadNodeAssignments].
     @TypeId(2)

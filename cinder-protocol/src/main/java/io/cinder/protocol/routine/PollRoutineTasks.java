@@ -14,11 +14,13 @@ public record PollRoutineTasks(NodeIncarnation node, List<TaskReport> tasks)
     /// @param lastError the transient failure that the task is retrying, or empty
     /// @param stalledMillis the time from the last success of this node's tasks of the job to their latest failure;
     ///     0 after a success
-    public record TaskReport(long jobId, List<Integer> partitions, String lastError, long stalledMillis) {}
+    /// @param hasSpareCapacity whether it keeps up with its partitions
+    public record TaskReport(
+            long jobId, List<Integer> partitions, String lastError, long stalledMillis, boolean hasSpareCapacity) {}
 
     public record Response(List<Assignment> assignments) {}
 
-    /// @param offsets of all the job's partitions; they may be outdated
+    /// @param offsets of `partitions`, or for the monitor of all the job's partitions; they may be outdated
     /// @param partitions those that this node consumes
     /// @param monitorsTopic whether this node watches the topic for the job
     /// @param lastError of a task on another node, which a new task reports until its first success

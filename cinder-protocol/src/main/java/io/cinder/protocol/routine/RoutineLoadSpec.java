@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 ///
 /// @param offsetGroup jobs on one table and topic share their offsets if this name is equal
 /// @param partitions empty for all partitions, later ones included
-/// @param maxTaskCount the most nodes that consume at once
+/// @param maxTaskCount see [#getTaskLimit]
 /// @param properties the input options and job properties, as stated
 /// @param sourceProperties the brokers, the topic and the client properties, with encrypted secrets
 public record RoutineLoadSpec(
@@ -19,8 +19,13 @@ public record RoutineLoadSpec(
         ErrorTolerance errorTolerance,
         Map<String, String> properties,
         Map<String, String> sourceProperties) {
-    /// Bounds the record of offsets, which every commit rewrites.
+    /// Bounds the offsets of a listing, and of the node that monitors the topic.
     public static final int MAX_PARTITION_COUNT = 4_096;
+
+    public static final String TASK_COUNT_PROPERTY = "desired_concurrent_number";
+
+    /// A task loads at least 20 MB/s, and a partition of a busy topic carries a few.
+    private static final int DEFAULT_PARTITIONS_PER_TASK = 4;
 
     /// How many invalid rows a job skips in each window of `windowRowCount` rows before it pauses.
     public record ErrorTolerance(long maxRowCount, double maxRatio, long windowRowCount) {
@@ -32,6 +37,13 @@ public record RoutineLoadSpec(
     public RoutineLoadSpec withSourceProperties(Map<String, String> newSourceProperties) {
         return new RoutineLoadSpec(
                 topic, offsetGroup, partitions, maxTaskCount, errorTolerance, properties, newSourceProperties);
+    }
+
+    /// Returns the most nodes that consume at once. Unless the job states that, it grows with its partitions.
+    public int getTaskLimit(int partitionCount) {
+        return properties.containsKey(TASK_COUNT_PROPERTY)
+                ? maxTaskCount
+                : Math.max(maxTaskCount, partitionCount / DEFAULT_PARTITIONS_PER_TASK);
     }
 
     public boolean consumesPartition(int partition) {

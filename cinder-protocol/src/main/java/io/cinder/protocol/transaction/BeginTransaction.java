@@ -78,8 +78,8 @@ public record BeginTransaction(
 
     /// Returns all tables, starting with that of `tableId`.
     public List<WriteTarget> listTargets() {
-        return Lists.asList(
-                new WriteTarget(tableId, catalogVersion, overwrite), otherTargets.toArray(WriteTarget[]::new));
+        var first = new WriteTarget(tableId, catalogVersion, overwrite);
+        return otherTargets.isEmpty() ? List.of(first) : Lists.asList(first, otherTargets.toArray(WriteTarget[]::new));
     }
 
     public Optional<WriteTarget> findTarget(TableId targetId) {

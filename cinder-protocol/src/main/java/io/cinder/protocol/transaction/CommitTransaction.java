@@ -6,7 +6,6 @@ import io.cinder.core.id.Fingerprint;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
-import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.NodeIncarnation;
 import java.util.BitSet;
 import java.util.List;
@@ -31,7 +30,7 @@ public record CommitTransaction(
         @Nullable Markers markers,
         List<TableWrite> otherWrites,
         @Nullable ViewDeltas viewDeltas)
-        implements Command<CommitTransaction.Response> {
+        implements PushCommand<CommitTransaction.Response> {
     /// Creates the commit of a load into one table.
     public CommitTransaction(
             TransactionId transactionId,
@@ -95,8 +94,15 @@ public record CommitTransaction(
                 deltas);
     }
 
+    @Override
+    public int countTablets() {
+        return listManifests().size();
+    }
+
     public List<TableWrite> listWrites() {
-        return Lists.asList(new TableWrite(tableId, schemaVersion, tablets), otherWrites.toArray(TableWrite[]::new));
+        return otherWrites.isEmpty()
+                ? List.of(new TableWrite(tableId, schemaVersion, tablets))
+                : Lists.asList(new TableWrite(tableId, schemaVersion, tablets), otherWrites.toArray(TableWrite[]::new));
     }
 
     /// Returns the manifests of all writes, in their order.

@@ -37,6 +37,13 @@ public final class CoordinatorOptions extends ServerOptions {
             Math.toIntExact(CoordinatorConfig.DEFAULT.snapshotRetention().toSeconds());
 
     @Option(
+            names = "--history-retention-seconds",
+            paramLabel = "SECONDS",
+            description = "How long the record of a finished load stays. Default: ${DEFAULT-VALUE}.")
+    int historyRetentionSeconds =
+            Math.toIntExact(CoordinatorConfig.DEFAULT.historyRetention().toSeconds());
+
+    @Option(
             names = "--target-tablet-bytes",
             paramLabel = "BYTES",
             description = "The size of shared tablets at which their partition gets more. Default: ${DEFAULT-VALUE}.")
@@ -55,6 +62,8 @@ public final class CoordinatorOptions extends ServerOptions {
         checkArgument(maxIncomingReplicas > 0, "max-incoming-replicas=%s is not positive", maxIncomingReplicas);
         checkArgument(
                 snapshotRetentionSeconds >= 0, "snapshot-retention-seconds=%s is negative", snapshotRetentionSeconds);
+        checkArgument(
+                historyRetentionSeconds > 0, "history-retention-seconds=%s is not positive", historyRetentionSeconds);
         checkArgument(targetTabletBytes > 0, "target-tablet-bytes=%s is not positive", targetTabletBytes);
         CoordinatorConfig defaults = CoordinatorConfig.DEFAULT;
         return new CoordinatorConfig(
@@ -63,10 +72,11 @@ public final class CoordinatorOptions extends ServerOptions {
                 Duration.ofSeconds(replacementDelaySeconds),
                 maxIncomingReplicas,
                 Duration.ofSeconds(removalDelaySeconds),
-                defaults.historyRetention(),
+                Duration.ofSeconds(historyRetentionSeconds),
                 Duration.ofSeconds(snapshotRetentionSeconds),
                 defaults.publishFeedBytes(),
                 defaults.assignmentPageSize(),
-                targetTabletBytes);
+                targetTabletBytes,
+                defaults.maxPushMessagesPerSecond());
     }
 }

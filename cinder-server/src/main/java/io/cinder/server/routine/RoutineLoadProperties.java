@@ -24,7 +24,7 @@ final class RoutineLoadProperties {
 
     private static final String TOPIC = "kafka_topic";
     private static final String OFFSET_GROUP = "offset_group";
-    private static final String TASK_COUNT = "desired_concurrent_number";
+    private static final String TASK_COUNT = RoutineLoadSpec.TASK_COUNT_PROPERTY;
     private static final String MAX_ERROR_NUMBER = "max_error_number";
     private static final String MAX_FILTER_RATIO = "max_filter_ratio";
     private static final String MAX_BATCH_ROWS = "max_batch_rows";

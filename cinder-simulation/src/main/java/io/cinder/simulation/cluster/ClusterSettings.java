@@ -89,7 +89,9 @@ record ClusterSettings(
                 /* snapshotRetention= */ Duration.ofSeconds(12),
                 /* publishFeedBytes= */ random.nextBoolean() ? random.nextInt(1_200, 12_000) : 2_400_000,
                 random.nextInt(8, 100),
-                /* targetTabletBytes= */ addsStripes ? 300 : Long.MAX_VALUE);
+                /* targetTabletBytes= */ addsStripes ? 300 : Long.MAX_VALUE,
+                // Makes the nodes of half of the clusters batch their requests.
+                /* maxPushMessagesPerSecond= */ nodeTimeoutMillis % 2 == 0 ? 1 : 8_000);
     }
 
     private static StorageConfig drawStorageConfig(RandomGenerator random) {

@@ -285,9 +285,21 @@ public final class PublishSubscriber {
         enterPhase(Phase.BETWEEN_ROUNDS);
         response.events().forEach(applier::applyEvent);
         appliedIndex = response.throughIndex();
-        preferredCoordinator = appliedIndex < reportedEventIndex ? null : source;
+        preferredCoordinator = appliedIndex < reportedEventIndex ? null : chooseNextSource(source, response);
         timer = scheduler.schedule(
                 roundPrepareCount < MAX_PREPARES_PER_ROUND ? getRoundDelay() : Duration.ZERO, this::startRound);
+    }
+
+    private Address chooseNextSource(Address source, PollPublishes.Events response) {
+        if (!response.isSourceBusy()) {
+            return source;
+        }
+        List<Address> others = context.coordinator().getCoordinatorAddresses().stream()
+                .filter(address -> !address.equals(source))
+                .toList();
+        return others.isEmpty()
+                ? source
+                : others.get(context.environment().random().nextInt(others.size()));
     }
 
     private Duration getRoundDelay() {
