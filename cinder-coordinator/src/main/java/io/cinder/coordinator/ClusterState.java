@@ -36,6 +36,7 @@ import io.cinder.coordinator.publish.PublishFeed;
 import io.cinder.coordinator.replication.PartitionAllocator;
 import io.cinder.coordinator.replication.ReplicaMoves;
 import io.cinder.coordinator.replication.TabletRemover;
+import io.cinder.coordinator.rewrite.RewriteCommands;
 import io.cinder.coordinator.routine.RoutineLoadJobs;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.coordinator.transaction.DeferredBeginCommands;
@@ -86,7 +87,8 @@ record ClusterState(
         FileLoadJobs fileLoads,
         BackupCommands backups,
         VersionHistory versionHistory,
-        RowRemovals removals) {
+        RowRemovals removals,
+        RewriteCommands rewrites) {
 
     static ClusterState loadState(KeyValueStore keyValueStore, CoordinatorConfig config) {
         var processor = new CommandProcessor(keyValueStore);
@@ -176,6 +178,9 @@ record ClusterState(
                 .registerHandlers(handlers, committer);
         var keyHistory = new KeyHistory(store, catalog, tablets, versionHistory, removals);
         keyHistory.registerHandlers(handlers);
+        var rewrites =
+                new RewriteCommands(store, tablets, allocator, transactions, committer, removals, backupJobs, feed);
+        rewrites.registerHandlers(handlers, config.tabletRemovalDelay());
         new RemovalCommands(store, catalog, labels, transactions, history, recycleBin, removals, keyHistory)
                 .registerHandlers(handlers, committer);
         new PurgeCommands(
@@ -228,6 +233,7 @@ record ClusterState(
                 fileLoads,
                 backups,
                 versionHistory,
-                removals);
+                removals,
+                rewrites);
     }
 }

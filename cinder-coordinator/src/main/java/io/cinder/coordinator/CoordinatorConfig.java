@@ -15,6 +15,7 @@ import java.time.Duration;
 /// @param assignmentPageSize the replicas plus table columns after which a page of a node's assignments or events ends
 /// @param targetTabletBytes the mean tablet size in the last stripe of a partition at which another is added
 /// @param maxPushMessagesPerSecond the rate beyond which nodes batch the requests of their pushes
+/// @param rewriteDelay how long a partition has hardly grown before it is rewritten by bucket; zero for never
 public record CoordinatorConfig(
         Duration taskInterval,
         Duration nodeTimeout,
@@ -23,6 +24,7 @@ public record CoordinatorConfig(
         Duration tabletRemovalDelay,
         Duration historyRetention,
         Duration snapshotRetention,
+        Duration rewriteDelay,
         int publishFeedBytes,
         int assignmentPageSize,
         long targetTabletBytes,
@@ -42,6 +44,8 @@ public record CoordinatorConfig(
             Duration.ofDays(7),
             // Covers the time from a nightly load to the next one.
             Duration.ofHours(24),
+            // Off until the rewrite has passed the fault tests.
+            Duration.ZERO,
             // 18 s of 40,000 loads a minute on 32 tablets each, which exceeds the node timeout.
             32 << 20,
             // About 60 KB, and a few milliseconds of the event loop.

@@ -1,6 +1,7 @@
 package io.cinder.coordinator;
 
 import io.cinder.coordinator.catalog.CatalogState;
+import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletVersions;
@@ -13,6 +14,7 @@ import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.rpc.Empty;
 import java.util.List;
+import java.util.stream.Stream;
 
 /// Starts a new cluster epoch after the coordinator group was recovered from a member that may lack the newest entries.
 ///
@@ -54,8 +56,11 @@ final class EpochRecovery {
     private void startEpoch() {
         // Replicas of views may have combined the rows of lost versions with those of others.
         catalog.streamTables().toList().forEach(viewPartitions::dropPartitions);
-        catalog.streamTables().forEach(table -> table.copyPartitions().forEach(versions::writeEpochCheckpoint));
-        tablets.getDroppedPartitions().values().forEach(versions::writeEpochCheckpoint);
+        Stream.concat(
+                        catalog.streamTables().flatMap(table -> table.copyPartitions().stream()),
+                        tablets.getDroppedPartitions().values().stream())
+                .flatMap(PartitionState::streamWithBucketSets)
+                .forEach(versions::writeEpochCheckpoint);
         List.copyOf(transactions.getTransactions())
                 .forEach(transaction ->
                         transactions.abortTransaction(transaction, "The coordinators were recovered with data loss"));

@@ -28,6 +28,7 @@ import io.cinder.coordinator.replication.MoveSupervisor;
 import io.cinder.coordinator.replication.NodeEvacuator;
 import io.cinder.coordinator.replication.PreparedPartRepairer;
 import io.cinder.coordinator.replication.StripePlanner;
+import io.cinder.coordinator.rewrite.RewritePlanner;
 import io.cinder.coordinator.routine.TaskAssigner;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.coordinator.transaction.OpenTransactionReporter;
@@ -172,6 +173,8 @@ final class LeaderTerm {
                         moves,
                         config.nodeTimeout()),
                 new StripePlanner(state.nodes(), usage, config.targetTabletBytes()),
+                new RewritePlanner(
+                        context, config, state.rewrites(), state.catalog(), state.nodes(), heartbeats, usage),
                 new MoveSupervisor(
                         state.nodes(),
                         state.tablets(),

@@ -106,6 +106,7 @@ final class CoordinatorFixture {
                 Duration.ofSeconds(5),
                 Duration.ofSeconds(60),
                 Duration.ofSeconds(40),
+                Duration.ZERO,
                 30_000,
                 assignmentPageSize,
                 targetTabletBytes,

@@ -248,7 +248,8 @@ final class CostedQueryCluster {
         }
 
         @Override
-        public CompletableFuture<TabletSnapshot> openSnapshot(TabletId tabletId, long version, Duration timeout) {
+        public CompletableFuture<TabletSnapshot> openSnapshot(
+                TabletId tabletId, long firstVersion, long version, Duration timeout) {
             return CompletableFuture.completedFuture(new TabletSnapshot() {
                 @Override
                 public List<SegmentSelection> openSegments() {

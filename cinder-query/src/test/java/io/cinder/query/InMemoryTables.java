@@ -263,7 +263,8 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
     }
 
     @Override
-    public CompletableFuture<TabletSnapshot> openSnapshot(TabletId tabletId, long version, Duration timeout) {
+    public CompletableFuture<TabletSnapshot> openSnapshot(
+            TabletId tabletId, long firstVersion, long version, Duration timeout) {
         if (tabletId.equals(unavailableTabletId)) {
             return new CompletableFuture<>();
         }

@@ -8,6 +8,7 @@ import io.cinder.load.backup.VerifiedFiles;
 import io.cinder.load.file.FileSource;
 import io.cinder.load.file.FileTaskRunner;
 import io.cinder.load.push.PushService;
+import io.cinder.load.rewrite.RewriteService;
 import io.cinder.load.routine.EventLog;
 import io.cinder.load.routine.RoutineLoadService;
 import io.cinder.protocol.node.NodeContext;
@@ -50,6 +51,7 @@ public record NodeServices(
         return storage.start().thenApply(_ -> {
             NodeProber.start(context);
             new ViewRepairRunner(loader, engine.getBackgroundScanner(), registry).registerHandlers();
+            new RewriteService(loader, storage.getReplicaReader(), registry).registerHandlers();
             var backups = new BackupTasks(
                     context,
                     fileSources,

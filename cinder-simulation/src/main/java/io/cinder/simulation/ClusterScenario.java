@@ -39,17 +39,22 @@ public final class ClusterScenario {
     private static final int PROGRESS_PUSH_COUNT = 5;
     private static final int SEEDS_PER_RECOVERY = 10;
 
+    /// Coprime to the periods of the other choices, so that rewrites meet each of them.
+    private static final int REWRITE_SEED_PERIOD = 7;
+
     /// What a run did. Two runs of one seed have equal summaries.
     ///
     /// @param traceHash covers the order and time of all events, and the contents of all messages
     /// @param invalidRecordCount the records that a routine load had to skip
+    /// @param rewriteCount the rewrites that nodes have committed since their last start
     public record Summary(
             long traceHash,
             Duration virtualTime,
             int faultCount,
             int labelCount,
             int answeredReadCount,
-            long invalidRecordCount) {}
+            long invalidRecordCount,
+            long rewriteCount) {}
 
     private final Simulation simulation;
     private final SimulatedCluster cluster;
@@ -57,9 +62,16 @@ public final class ClusterScenario {
     private final FaultSchedule faults;
 
     ClusterScenario(Simulation simulation) {
+        this(simulation, /* favorsRewrites= */ false);
+    }
+
+    /// @param favorsRewrites see [Workload]
+    ClusterScenario(Simulation simulation, boolean favorsRewrites) {
         this.simulation = simulation;
-        this.cluster = new SimulatedCluster(simulation);
-        this.workload = new Workload(cluster);
+        this.cluster = favorsRewrites || simulation.getSeed() % REWRITE_SEED_PERIOD < REWRITE_SEED_PERIOD / 2
+                ? SimulatedCluster.withRewrites(simulation)
+                : new SimulatedCluster(simulation);
+        this.workload = new Workload(cluster, favorsRewrites);
         this.faults = new FaultSchedule(cluster);
     }
 
@@ -84,7 +96,10 @@ public final class ClusterScenario {
                 faults.getFaultCount(),
                 workload.getLabelCount(),
                 workload.getAnsweredReadCount(),
-                workload.countInvalidRecords());
+                workload.countInvalidRecords(),
+                cluster.getNodes().stream()
+                        .mapToLong(node -> node.readCounter("cinder_rewrite_tasks", "outcome", "committed"))
+                        .sum());
     }
 
     private void runRound(Duration faultDuration) {

@@ -52,7 +52,8 @@ final class OverloadScenario {
                 /* faultCount= */ 0,
                 CONTROL_BATCH_COUNT + BURST_BATCH_COUNT,
                 /* answeredReadCount= */ 0,
-                /* invalidRecordCount= */ 0);
+                /* invalidRecordCount= */ 0,
+                /* rewriteCount= */ 0);
     }
 
     /// Returns the rows that the control confirms per window.

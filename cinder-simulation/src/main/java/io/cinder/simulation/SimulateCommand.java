@@ -43,6 +43,9 @@ public final class SimulateCommand implements Callable<Integer> {
             description = "Run a burst of blind retries on nodes of limited speed, instead of faults.")
     private boolean overload;
 
+    @Option(names = "--rewrites", description = "Rewrite by bucket in every seed, with shared tablets and corrections.")
+    private boolean favorsRewrites;
+
     @Option(names = "--debug", description = "Include DEBUG messages in a replay.")
     private boolean debug;
 
@@ -54,6 +57,7 @@ public final class SimulateCommand implements Callable<Integer> {
     private final LongAdder faultCount = new LongAdder();
     private final LongAdder labelCount = new LongAdder();
     private final LongAdder readCount = new LongAdder();
+    private final LongAdder rewriteCount = new LongAdder();
 
     private SimulateCommand() {}
 
@@ -110,6 +114,7 @@ public final class SimulateCommand implements Callable<Integer> {
             faultCount.add(summary.faultCount());
             labelCount.add(summary.labelCount());
             readCount.add(summary.answeredReadCount());
+            rewriteCount.add(summary.rewriteCount());
         } catch (RuntimeException | Error failure) {
             failedCount.increment();
             System.out.printf("FAILED bin/simulate --replay %d%s: %s%n", seed, overload ? " --overload" : "", failure);
@@ -120,18 +125,21 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private ClusterScenario.Summary runScenario(Simulation simulation) {
-        return overload ? new OverloadScenario(simulation).runPhases() : new ClusterScenario(simulation).runPhases();
+        return overload
+                ? new OverloadScenario(simulation).runPhases()
+                : new ClusterScenario(simulation, favorsRewrites).runPhases();
     }
 
     private void printTotals() {
         Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
         System.out.printf(
-                "seeds=%d failed=%d faults=%d labels=%d checkedReads=%d cpuMillisPerSeed=%d%n",
+                "seeds=%d failed=%d faults=%d labels=%d checkedReads=%d rewrites=%d cpuMillisPerSeed=%d%n",
                 finishedCount.get(),
                 failedCount.sum(),
                 faultCount.sum(),
                 labelCount.sum(),
                 readCount.sum(),
+                rewriteCount.sum(),
                 cpuTime.toMillis() / finishedCount.get());
     }
 }

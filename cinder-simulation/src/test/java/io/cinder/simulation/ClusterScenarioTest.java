@@ -2,6 +2,7 @@ package io.cinder.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.testkit.Simulation;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,17 @@ class ClusterScenarioTest {
         assertThat(summary.faultCount()).isPositive();
         assertThat(summary.labelCount()).isPositive();
         assertThat(summary.answeredReadCount()).isPositive();
+    }
+
+    @Test
+    void keepsPromisesWhileRewritesMeetFaultsAndCorrections() {
+        long rewriteCount = LongStream.rangeClosed(1, 12)
+                .map(seed -> new ClusterScenario(new Simulation(seed), /* favorsRewrites= */ true)
+                        .runPhases()
+                        .rewriteCount())
+                .sum();
+
+        assertThat(rewriteCount).isGreaterThan(100);
     }
 
     @Test

@@ -25,6 +25,7 @@ class DefectDetectionTest {
         "STALE_TABLE_NAME, promise=CORRECTED",
         "NO_VIEW_GAPS, promise=DERIVED",
         "COMMIT_FIRST_TABLE_ONLY, promise=ATOMIC",
+        "UNSHIFTED_REWRITE, promise=NO_GAP",
         // A replica never answers without a lost version, so lost data shows as a read that cannot succeed.
         "COMMIT_ON_ONE_ACKNOWLEDGEMENT, exceeds contiguousVersion",
         "NO_FSYNC, exceeds contiguousVersion"

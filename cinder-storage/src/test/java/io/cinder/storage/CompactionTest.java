@@ -232,7 +232,9 @@ class CompactionTest {
         var restore = new StorageCluster.Load(
                 load.transactionId(),
                 load.segments(),
-                Map.of(new TabletManifest(TABLET, 50, 500, /* restoredVersion= */ 1), StorageCluster.RowTotals.EMPTY));
+                Map.of(
+                        new TabletManifest(TABLET, 50, 500, /* restoredVersion= */ 1, /* baseVersion= */ 0),
+                        StorageCluster.RowTotals.EMPTY));
         cluster.prepareLoad(restore, 0);
         cluster.commitLoad(restore);
         cluster.simulation.runFor(Duration.ofMillis(500));

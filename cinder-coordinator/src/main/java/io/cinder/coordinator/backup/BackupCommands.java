@@ -33,7 +33,7 @@ import io.cinder.protocol.backup.SubmitBackup;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Empty;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -97,8 +97,9 @@ public record BackupCommands(
         }
         long tabletCount = command.tableIds().stream()
                 .flatMap(tableId -> catalog.getTable(tableId).copyPartitions().stream())
-                .mapToLong(partition -> Arrays.stream(partition.copyTabletVersions())
-                        .filter(version -> version > 0)
+                .flatMap(PartitionState::streamWithBucketSets)
+                .mapToLong(partition -> partition.getTablets().stream()
+                        .filter(BackupCommands::hasOwnRows)
                         .count())
                 .sum();
         if (tabletCount > MAX_TABLET_COUNT) {
@@ -166,16 +167,24 @@ public record BackupCommands(
                         : null);
     }
 
+    /// The tablets of bucket sets follow the load tablets, so a restore makes them load tablets of further stripes.
     private static SnapshotManifest.Partition describePartition(PartitionState partition) {
+        List<TabletState> all = partition.listAllTablets();
+        List<SnapshotManifest.Tablet> described = new ArrayList<>();
+        for (int index = 0; index < all.size(); index++) {
+            TabletState tablet = all.get(index);
+            if (hasOwnRows(tablet)) {
+                described.add(new SnapshotManifest.Tablet(
+                        tablet.getId(), index, tablet.getVersion(), null, tablet.getRewrittenVersion()));
+            }
+        }
+        int bucketCount = partition.getBucketCount();
         return new SnapshotManifest.Partition(
-                partition.getKey(),
-                partition.getTablets().size(),
-                partition.getTablets().stream()
-                        .filter(tablet -> tablet.getVersion() > 0)
-                        .map(tablet -> new SnapshotManifest.Tablet(
-                                tablet.getId(), tablet.getIndex(), tablet.getVersion(), null))
-                        .toList(),
-                partition.getBucketCount());
+                partition.getKey(), Math.ceilDiv(all.size(), bucketCount) * bucketCount, described, bucketCount);
+    }
+
+    private static boolean hasOwnRows(TabletState tablet) {
+        return tablet.getVersion() > tablet.getRewrittenVersion();
     }
 
     private ReadBackupLabels.Page readLabels(ReadBackupLabels request) {
@@ -207,8 +216,10 @@ public record BackupCommands(
                             && table.partitions().get(index).tablets().stream()
                                     .limit(1)
                                     .flatMap(tablet -> tablets.findTablet(tablet.id()).stream())
-                                    .anyMatch(tablet ->
-                                            tablet.getPartition().getId().equals(partition.getId()));
+                                    .anyMatch(tablet -> tablet.getPartition()
+                                            .getOwner()
+                                            .getId()
+                                            .equals(partition.getId()));
                 })
                 .map(PartitionState::getKey);
     }

@@ -101,7 +101,8 @@ final class BackupDriver extends CopyDriver {
                 source.tablet().version(),
                 RowRemoval.selectForTablet(
                         removals.getRemovalsAt(source.tableId(), plan.position().logIndex()),
-                        source.tablet().id()));
+                        source.tablet().id()),
+                source.tablet().rewrittenVersion());
         return chooseNode(taskIndex).map(node -> new Assignment(node, task));
     }
 

@@ -21,6 +21,7 @@ import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TableId;
 import io.cinder.protocol.backup.BackupJobSpec;
 import io.cinder.protocol.backup.BackupJobStatus;
 import io.cinder.protocol.backup.BackupJobStatus.State;
@@ -261,5 +262,15 @@ public final class BackupJobs {
 
     private static byte[] createTaskKey(long jobId, int taskIndex) {
         return Bytes.concat(Longs.toByteArray(jobId), Ints.toByteArray(taskIndex));
+    }
+
+    /// Returns the log index of the oldest snapshot of the table that a running backup reads, or `Long.MAX_VALUE`.
+    public long getOldestSnapshotIndex(TableId tableId) {
+        return runningJobs.values().stream()
+                .map(BackupJob::getDefinition)
+                .filter(job -> job.tableIds().contains(tableId))
+                .mapToLong(job -> job.submission().logIndex())
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 }

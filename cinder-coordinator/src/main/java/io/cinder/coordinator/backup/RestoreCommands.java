@@ -170,7 +170,7 @@ public record RestoreCommands(
     private Optional<String> findRepeatedRestore(CommitTransaction commit) {
         for (TabletManifest part : commit.tablets()) {
             if (part.restoredVersion() > 0
-                    && tablets.findTablet(part.tabletId()).orElseThrow().getVersion() > 0) {
+                    && tablets.findTablet(part.tabletId()).orElseThrow().getVersion() != part.baseVersion()) {
                 return Optional.of("Another attempt has restored tabletId=" + part.tabletId());
             }
         }

@@ -119,6 +119,10 @@ public final class PartitionState {
     private long lastCommitIndex;
     private long rowCount;
     private @Nullable ViewCoverage viewCoverage;
+    private List<BucketSetState> bucketSets = List.of();
+
+    /// The set whose tablets this partition has, if it is not one of its table.
+    private @Nullable BucketSetState enclosingSet;
 
     /// Derived from the entries of the [RecycleBin].
     private boolean recycled;
@@ -147,6 +151,34 @@ public final class PartitionState {
         return tablets;
     }
 
+    public List<BucketSetState> getBucketSets() {
+        return bucketSets;
+    }
+
+    /// Returns the set whose tablets this partition has, or nothing for a partition with load tablets.
+    public Optional<BucketSetState> findEnclosingSet() {
+        return Optional.ofNullable(enclosingSet);
+    }
+
+    /// Returns the partition whose rows the tablets hold: this one, or the owner of [#findEnclosingSet].
+    public PartitionState getOwner() {
+        return enclosingSet == null ? this : enclosingSet.getOwner();
+    }
+
+    /// Returns this partition, and those of its bucket sets.
+    public Stream<PartitionState> streamWithBucketSets() {
+        return Stream.concat(Stream.of(this), bucketSets.stream().map(BucketSetState::getPartition));
+    }
+
+    /// Returns [#getTablets], and then those of the bucket sets.
+    public List<TabletState> listAllTablets() {
+        return bucketSets.isEmpty()
+                ? tablets
+                : streamWithBucketSets()
+                        .flatMap(partition -> partition.tablets.stream())
+                        .toList();
+    }
+
     /// Returns the tablets for new rows by bucket; see [Stripes#getWriteStartIndex].
     public List<TabletState> getWriteStripe(long sequenceNumber) {
         int startIndex = getStripes().getWriteStartIndex(sequenceNumber);
@@ -160,13 +192,14 @@ public final class PartitionState {
 
     public boolean canAddStripe() {
         return !isDropped()
+                && enclosingSet == null
                 && table.getDescriptor().getSchema().hasSharedTablets()
                 && getStripes().canAddStripe();
     }
 
     /// Returns whether the partition has left its table. Its tablets stay for running queries, and accept no commit.
     public boolean isDropped() {
-        return stored.dropped();
+        return getOwner().stored.dropped();
     }
 
     /// Returns whether an overwrite is filling the partition, which joins its table in that overwrite's commit.
@@ -176,7 +209,7 @@ public final class PartitionState {
 
     /// Returns whether the partition is in its table or in the recycle bin, and so must keep all its replicas.
     public boolean isRetained() {
-        return !stored.dropped() || recycled;
+        return !isDropped() || getOwner().recycled;
     }
 
     /// Returns the highest ID of the transactions that claimed the partition before its first commit, or 0 if it was
@@ -200,7 +233,12 @@ public final class PartitionState {
     /// Its list of tablets is an immutable view, whose elements are created by whichever thread encodes them.
     public PartitionDescriptor toDescriptor() {
         return new PartitionDescriptor(
-                getId(), getKey(), describeTablets(placements.clone()), getBucketCount(), viewCoverage);
+                getId(),
+                getKey(),
+                describeTablets(placements.clone()),
+                getBucketCount(),
+                viewCoverage,
+                bucketSets.stream().map(BucketSetState::toDescriptor).toList());
     }
 
     public long getVersionSum() {
@@ -210,15 +248,21 @@ public final class PartitionState {
     /// Counts the replicas in any role.
     public int countReplicas() {
         return IntStream.range(0, holderHistogram.length)
-                .map(count -> count * holderHistogram[count])
-                .sum();
+                        .map(count -> count * holderHistogram[count])
+                        .sum()
+                + bucketSets.stream()
+                        .mapToInt(set -> set.getPartition().countReplicas())
+                        .sum();
     }
 
     /// Counts the further replicas with which each tablet would have at least `replicaCount` in any role.
     public int countMissingReplicas(int replicaCount) {
         return IntStream.range(0, Math.min(replicaCount, holderHistogram.length))
-                .map(count -> (replicaCount - count) * holderHistogram[count])
-                .sum();
+                        .map(count -> (replicaCount - count) * holderHistogram[count])
+                        .sum()
+                + bucketSets.stream()
+                        .mapToInt(set -> set.getPartition().countMissingReplicas(replicaCount))
+                        .sum();
     }
 
     /// Returns nothing if a copy from `logIndex` lacks the partition or one of its stripes.
@@ -263,6 +307,11 @@ public final class PartitionState {
     /// The caller stores the coverage, and reports a change by [TabletDirectory#markDescriptorChanged].
     public void setViewCoverage(@Nullable ViewCoverage coverage) {
         viewCoverage = coverage;
+    }
+
+    void addBucketSet(BucketSetState set) {
+        bucketSets = Stream.concat(bucketSets.stream(), Stream.of(set)).toList();
+        set.getPartition().enclosingSet = set;
     }
 
     void setRecycled(boolean recycled) {

@@ -280,7 +280,7 @@ public final class TableState {
     }
 
     void markChanged(PartitionState partition) {
-        if (!partition.isDropped()) {
+        if (!partition.isDropped() && partition.getOwner().equals(partition)) {
             partitionsByChange.addLast(partition);
         }
     }

@@ -19,7 +19,9 @@ import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.metadata.RewrittenRange;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -58,6 +60,7 @@ public final class TabletDirectory {
     private final List<HolderListener> holderListeners = new ArrayList<>();
     private final StoredMap<PartitionState.Stored> storedPartitions;
     private final StoredMap<TabletPlacement> storedPlacements;
+    private final StoredMap<BucketSetState.Stored> storedBucketSets;
     private final StoredCounter partitionIds;
     private final StoredCounter tabletIds;
     private final StoredCounter replicaIds;
@@ -69,6 +72,7 @@ public final class TabletDirectory {
     private final Set<TabletState> incomingTablets = new TreeSet<>(TabletState.ID_ORDER);
     private final Map<PartitionId, PartitionState> droppedPartitions = new TreeMap<>();
     private final Map<PartitionId, PartitionState> claimedPartitions = new TreeMap<>();
+    private final Map<PartitionId, BucketSetState> setsWithUndiscardedRanges = new TreeMap<>();
     private final Multiset<TableId> droppedPartitionCounts = HashMultiset.create();
 
     public TabletDirectory(StateStore store, CatalogState catalog, TabletVersions versions) {
@@ -77,6 +81,7 @@ public final class TabletDirectory {
         this.versions = versions;
         storedPartitions = store.openMap(RecordType.PARTITION, PartitionState.Stored.class);
         storedPlacements = store.openMap(RecordType.TABLET_PLACEMENT, TabletPlacement.class);
+        storedBucketSets = store.openMap(RecordType.BUCKET_SET, BucketSetState.Stored.class);
         partitionIds = store.openCounter("partitionId");
         tabletIds = store.openCounter("tabletId");
         replicaIds = store.openCounter("replicaId");
@@ -152,6 +157,70 @@ public final class TabletDirectory {
 
     /// Adds an empty partition whose tablet of each bucket is on the nodes in `nodeIdsByBucket`.
     public PartitionState addPartition(TableState table, long key, List<List<NodeId>> nodeIdsByBucket, boolean staged) {
+        PartitionState partition = createPartition(table, key, nodeIdsByBucket, staged);
+        indexPartition(partition);
+        recordLayoutChange(partition);
+        return partition;
+    }
+
+    /// Gives `owner` a further, empty bucket set.
+    public BucketSetState addBucketSet(PartitionState owner, List<List<NodeId>> nodeIdsByBucket) {
+        PartitionState partition =
+                createPartition(owner.getTable(), owner.getKey(), nodeIdsByBucket, /* staged= */ false);
+        var stored = new BucketSetState.Stored(owner.getTablets().getFirst().getId(), List.of(), 0);
+        BucketSetState set = indexBucketSet(partition, stored);
+        updateBucketSet(set, stored);
+        recordLayoutChange(partition);
+        return set;
+    }
+
+    /// Makes readers take `range` from the tablets of `set`, which the running command has given its versions.
+    public void addRewrittenRange(BucketSetState set, RewrittenRange range) {
+        var committed = new BucketSetState.CommittedRange(range, store.getLogIndex(), store.getLogTimeMillis());
+        updateBucketSet(
+                set,
+                new BucketSetState.Stored(
+                        set.getStored().ownerTabletId(),
+                        Stream.concat(set.getRanges().stream(), Stream.of(committed))
+                                .toList(),
+                        set.getDiscardedCount()));
+        markDescriptorChanged(set.getOwner());
+    }
+
+    /// Records that the load tablets discard the first `rangeCount` ranges of `set`. The caller tells their holders.
+    public void discardRanges(BucketSetState set, int rangeCount) {
+        updateBucketSet(set, new BucketSetState.Stored(set.getStored().ownerTabletId(), set.getRanges(), rangeCount));
+    }
+
+    public Collection<BucketSetState> getSetsWithUndiscardedRanges() {
+        return Collections.unmodifiableCollection(setsWithUndiscardedRanges.values());
+    }
+
+    private void updateBucketSet(BucketSetState set, BucketSetState.Stored stored) {
+        BucketSetState.Stored previous = set.getStored();
+        set.setStored(stored);
+        storedBucketSets.putValue(set.getPartition().getId().value(), stored);
+        indexRanges(set, previous.ranges().size(), previous.discardedCount());
+    }
+
+    private BucketSetState indexBucketSet(PartitionState partition, BucketSetState.Stored stored) {
+        PartitionState owner = findTablet(stored.ownerTabletId()).orElseThrow().getPartition();
+        var set = new BucketSetState(owner, partition, stored);
+        owner.addBucketSet(set);
+        partition.getTablets().forEach(this::indexTablet);
+        indexRanges(set, 0, 0);
+        return set;
+    }
+
+    private void indexRanges(BucketSetState set, int firstRewrittenIndex, int firstDiscardedIndex) {
+        set.updateLoadTablets(firstRewrittenIndex, firstDiscardedIndex);
+        setsWithUndiscardedRanges.compute(
+                set.getPartition().getId(),
+                (_, _) -> set.getDiscardedCount() < set.getRanges().size() ? set : null);
+    }
+
+    private PartitionState createPartition(
+            TableState table, long key, List<List<NodeId>> nodeIdsByBucket, boolean staged) {
         List<TabletPlacement> placements = allocateTablets(nodeIdsByBucket);
         var stored = new PartitionState.Stored(
                 new PartitionId(partitionIds.allocateId()),
@@ -164,10 +233,7 @@ public final class TabletDirectory {
                 staged ? PartitionState.STAGED_DROP_TIME_MILLIS : 0,
                 List.of(),
                 0);
-        var partition = new PartitionState(table, stored, placements);
-        indexPartition(partition);
-        recordLayoutChange(partition);
-        return partition;
+        return new PartitionState(table, stored, placements);
     }
 
     /// Appends an empty tablet for each bucket, and returns those.
@@ -266,9 +332,16 @@ public final class TabletDirectory {
         deleteTableIfUnused(table);
     }
 
-    /// Deletes every record of a dropped partition.
+    /// Deletes every record of a dropped partition and of its bucket sets.
     public void deletePartition(PartitionState partition) {
-        for (TabletState tablet : partition.getTablets()) {
+        for (BucketSetState set : partition.getBucketSets()) {
+            PartitionId id = set.getPartition().getId();
+            versions.deleteCheckpoint(set.getPartition());
+            storedPartitions.deleteValue(id.value());
+            storedBucketSets.deleteValue(id.value());
+            setsWithUndiscardedRanges.remove(id);
+        }
+        for (TabletState tablet : partition.listAllTablets()) {
             holderListeners.forEach(listener -> listener.beforeHoldersChange(tablet, null));
             unindexTablet(tablet);
             storedPlacements.deleteValue(tablet.getId().value());
@@ -302,6 +375,7 @@ public final class TabletDirectory {
     /// Loaders write to materialized views too, so the layout of a table includes those of its views.
     private void recordLayoutChange(PartitionState partition) {
         markLayoutChanged(partition);
+        partition.findEnclosingSet().ifPresent(set -> markDescriptorChanged(set.getOwner()));
         Stream.concat(Stream.of(partition.getTable()), catalog.findBaseTable(partition.getTable()).stream())
                 // The record has the whole definition, so the many moves of one entry write it once.
                 .filter(table -> table.getLayoutVersion() != store.getLogIndex())
@@ -346,7 +420,10 @@ public final class TabletDirectory {
         if (stored.lastClaimantId() != 0) {
             claimedPartitions.put(stored.id(), partition);
         }
-        indexPartition(partition);
+        // The owner of a set has a lower ID, and so is loaded already.
+        storedBucketSets
+                .findValue(stored.id().value())
+                .ifPresentOrElse(set -> indexBucketSet(partition, set), () -> indexPartition(partition));
     }
 
     private void indexPartition(PartitionState partition) {

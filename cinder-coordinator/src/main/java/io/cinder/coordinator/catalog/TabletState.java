@@ -18,6 +18,9 @@ public final class TabletState {
     /// Not a [TabletId], so that a comparison reads no further object.
     private final long id;
 
+    private long rewrittenVersion;
+    private long discardedVersion;
+
     TabletState(PartitionState partition, int index, TabletId id) {
         this.partition = partition;
         this.index = index;
@@ -58,11 +61,30 @@ public final class TabletState {
                 getId(),
                 getTableDescriptor().id(),
                 getVersion(),
-                placement.getHolderNodeIds());
+                placement.getHolderNodeIds(),
+                discardedVersion);
     }
 
     /// Returns the index among the tablets of the partition.
     public int getIndex() {
         return index;
+    }
+
+    /// Returns the last version whose rows are in a [BucketSetState], or 0.
+    public long getRewrittenVersion() {
+        return rewrittenVersion;
+    }
+
+    /// Returns the last of those whose rows the replicas no longer keep, or 0.
+    public long getDiscardedVersion() {
+        return discardedVersion;
+    }
+
+    void raiseRewrittenVersion(long version) {
+        rewrittenVersion = Math.max(rewrittenVersion, version);
+    }
+
+    void raiseDiscardedVersion(long version) {
+        discardedVersion = Math.max(discardedVersion, version);
     }
 }

@@ -283,7 +283,7 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
     /// still apply, because they remove all rows of their loads.
     public void excludeFromLaterDeletes(RecycleBin.Entry entry) {
         TableId tableId = recycleBin.getTable(entry).getId();
-        List<TabletId> tabletIds = recycleBin.getPartitions(entry).getFirst().getTablets().stream()
+        List<TabletId> tabletIds = recycleBin.getPartitions(entry).getFirst().listAllTablets().stream()
                 .map(TabletState::getId)
                 .toList();
         getRemovals(tableId)
@@ -342,5 +342,11 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
                 storedReleases.deleteValue(table.getId().value());
             }
         }
+    }
+
+    /// Returns whether a `DELETE` spares the tablet, because its partition was in the recycle bin then.
+    public boolean hasExclusion(TabletState tablet) {
+        return getRemovals(tablet.getTableDescriptor().id()).getDeletes().stream()
+                .anyMatch(stored -> !stored.removal().appliesToTablet(tablet.getId()));
     }
 }

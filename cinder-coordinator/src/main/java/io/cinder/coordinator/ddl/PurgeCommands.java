@@ -20,6 +20,7 @@ import io.cinder.protocol.correction.ReadPurgeScope;
 import io.cinder.protocol.correction.ReleaseRemovals;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.MaterializedView;
+import io.cinder.protocol.transaction.LoadSource;
 import java.util.stream.Stream;
 
 /// The coordinators' part of `ADMIN PURGE TABLE`. Confined to the event loop.
@@ -48,6 +49,11 @@ public record PurgeCommands(
             catalog.markTablePurged(table);
             // The keys of their groups are values of the removed rows.
             viewPartitions.dropPartitions(table);
+            // Their pending parts are copies of the removed rows.
+            transactions.getTransactions().stream()
+                    .filter(open -> open.request().source() == LoadSource.REWRITE && open.hasTarget(table.getId()))
+                    .toList()
+                    .forEach(open -> transactions.abortTransaction(open, "The table was purged during its rewrite"));
         });
         recycleBin.eraseTableEntries(command.tableId());
         streamDroppedPartitions(command.tableId()).forEach(tablets::makeRemovalDue);

@@ -4,7 +4,6 @@ import com.google.common.collect.Maps;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.RecycleBin;
 import io.cinder.coordinator.catalog.TabletDirectory;
-import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRecord;
@@ -212,7 +211,7 @@ public final class RecycleBinExpirer implements LeaderTask {
         return tablets.getNodeTablets(nodeId).stream()
                 .filter(tablet -> tablet.getPartition().isDropped())
                 .collect(Collectors.toMap(
-                        TabletState::getPartition,
+                        tablet -> tablet.getPartition().getOwner(),
                         tablet -> usage.getUsage(tablet).sizeBytes(),
                         Long::sum));
     }

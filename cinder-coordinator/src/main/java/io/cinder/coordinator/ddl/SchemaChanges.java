@@ -77,7 +77,7 @@ public final class SchemaChanges {
         CatalogLimits.checkDefinition(changed);
         if (replicaCount > current.replicaCount()) {
             long addedCount = table.copyPartitions().stream()
-                            .mapToLong(partition -> partition.getTablets().size())
+                            .mapToLong(partition -> partition.listAllTablets().size())
                             .sum()
                     * (replicaCount - current.replicaCount());
             allocator.checkCapacity(changed, (int)

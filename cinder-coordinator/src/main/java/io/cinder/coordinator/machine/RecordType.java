@@ -56,7 +56,8 @@ public enum RecordType {
     OVERWRITE(113, KeyValueStore.Keyspace.STATE),
     DELETED_LOADS(118, KeyValueStore.Keyspace.STATE),
     CLOCK_STEP(130, KeyValueStore.Keyspace.STATE),
-    NODE_CLOCKS(134, KeyValueStore.Keyspace.STATE);
+    NODE_CLOCKS(134, KeyValueStore.Keyspace.STATE),
+    BUCKET_SET(145, KeyValueStore.Keyspace.STATE);
 
     private final byte prefix;
     private final KeyValueStore.Keyspace keyspace;

@@ -62,6 +62,28 @@ public final class PartitionPlacer {
                 partition.getTablets());
     }
 
+    /// Returns the nodes of each bucket of a further bucket set of `owner`.
+    ///
+    /// @param repeatsLastSet puts each bucket on its nodes in the last set, so that a lookup asks only one of them
+    public List<List<NodeId>> placeBucketSet(PartitionState owner, int bucketCount, boolean repeatsLastSet) {
+        TableDefinition definition =
+                owner.getTable().getDescriptor().definition().withBucketCount(bucketCount);
+        long seed =
+                (owner.getId().value() << Short.SIZE) + owner.getBucketSets().size();
+        return repeatsLastSet && hasReplicaCount(owner.getBucketSets().getLast().getTablets(), definition)
+                ? copyReplicaSets(owner.getBucketSets().getLast().getTablets(), seed)
+                : drawReplicaSets(
+                        definition,
+                        createPlacer(
+                                List.of(),
+                                new ReplicaPlacer.Scatter(seed, countReplicasPerNode(definition, bucketCount))));
+    }
+
+    private static boolean hasReplicaCount(List<TabletState> tablets, TableDefinition table) {
+        return tablets.stream()
+                .allMatch(tablet -> tablet.getPlacement().getNextNodeIds().size() == table.replicaCount());
+    }
+
     /// Gives each bucket the nodes of that bucket of `model`, if it has enough buckets with the table's replica count.
     public Optional<List<List<NodeId>>> copyPlacement(TableState table, PartitionState model) {
         TableDefinition definition = table.getDescriptor().definition();
@@ -84,9 +106,7 @@ public final class PartitionPlacer {
                 .filter(neighbor -> neighbor.getTablets().size() >= endIndex
                         && computeGeneration(definition, neighbor.getKey()) == generation)
                 .map(neighbor -> neighbor.getTablets().subList(startIndex, endIndex))
-                .filter(stripe -> stripe.stream()
-                        .allMatch(
-                                tablet -> tablet.getPlacement().getNextNodeIds().size() == definition.replicaCount()))
+                .filter(stripe -> hasReplicaCount(stripe, definition))
                 .findFirst()
                 .map(stripe -> copyReplicaSets(stripe, seed))
                 .orElseGet(() -> {

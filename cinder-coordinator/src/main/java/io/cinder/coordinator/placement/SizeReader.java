@@ -46,7 +46,7 @@ public record SizeReader(CatalogState catalog, UsageTracker usage, RowRemovals r
                 : request.partitionKeys().stream().flatMap(key -> table.findPartition(key).stream());
         return new ReadTabletSizes.Response(
                 partitions
-                        .flatMap(partition -> partition.getTablets().stream())
+                        .flatMap(partition -> partition.listAllTablets().stream())
                         .collect(ImmutableMap.toImmutableMap(
                                 TabletState::getId,
                                 tablet -> usage.getUsage(tablet).sizeBytes())),
@@ -55,7 +55,7 @@ public record SizeReader(CatalogState catalog, UsageTracker usage, RowRemovals r
 
     private void addPartition(PartitionState partition, Totals totals) {
         totals.rowCount += partition.getRowCount();
-        for (TabletState tablet : partition.getTablets()) {
+        for (TabletState tablet : partition.listAllTablets()) {
             long tabletBytes = usage.getUsage(tablet).sizeBytes();
             int holderCount = tablet.getPlacement().current().size();
             totals.sizeBytes += tabletBytes;

@@ -88,7 +88,7 @@ public final class AvailabilityCalculator {
                 Effects effects =
                         effectsByTable.computeIfAbsent(tablet.getPartition().getTable(), _ -> new Effects());
                 effects.dataUnavailable |= !isReadable(tablet);
-                effects.loadsBlocked |= blocksLoads(tablet);
+                effects.loadsBlocked |= tablet.getPartition().findEnclosingSet().isEmpty() && blocksLoads(tablet);
                 effects.hasSingleCopy |= hasSingleCopy(tablet);
             }
         }
@@ -114,11 +114,11 @@ public final class AvailabilityCalculator {
 
     /// Queries skip a tablet without commits.
     private boolean isReadable(TabletState tablet) {
-        return tablet.getVersion() == 0 || countReadableReplicas(tablet) > 0;
+        return tablet.getVersion() == tablet.getRewrittenVersion() || countReadableReplicas(tablet) > 0;
     }
 
     private boolean hasSingleCopy(TabletState tablet) {
-        return tablet.getVersion() > 0
+        return tablet.getVersion() > tablet.getRewrittenVersion()
                 && tablet.getPlacement().current().size() > 1
                 && countReadableReplicas(tablet) == 1;
     }

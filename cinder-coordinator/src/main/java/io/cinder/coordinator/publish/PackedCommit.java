@@ -19,7 +19,7 @@ import java.util.List;
 /// The feed retains it for many garbage collections. So it is two arrays instead of five objects per replica.
 final class PackedCommit {
     /// The components of the manifest, and the version.
-    private static final int FIELD_COUNT = 5;
+    private static final int FIELD_COUNT = 6;
 
     private final TransactionId transactionId;
     private final long[] bindingFields;
@@ -38,6 +38,7 @@ final class PackedCommit {
                     .put(manifest.segmentCount())
                     .put(manifest.rowCount())
                     .put(manifest.restoredVersion())
+                    .put(manifest.baseVersion())
                     .put(bindings.get(index).version());
             for (TabletPlacement.Holder holder : placements.get(index).getHolders()) {
                 unsortedReplicas.add(packReplica(holder.nodeId().value(), index));
@@ -81,7 +82,8 @@ final class PackedCommit {
     private VersionBinding unpackBinding(int bindingIndex) {
         var fields = LongBuffer.wrap(bindingFields, FIELD_COUNT * bindingIndex, FIELD_COUNT);
         return new VersionBinding(
-                new TabletManifest(new TabletId(fields.get()), (int) fields.get(), fields.get(), fields.get()),
+                new TabletManifest(
+                        new TabletId(fields.get()), (int) fields.get(), fields.get(), fields.get(), fields.get()),
                 fields.get());
     }
 

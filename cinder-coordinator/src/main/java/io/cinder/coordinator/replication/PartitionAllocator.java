@@ -1,5 +1,6 @@
 package io.cinder.coordinator.replication;
 
+import io.cinder.coordinator.catalog.BucketSetState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
@@ -129,6 +130,24 @@ public final class PartitionAllocator {
                     partition.getTable(),
                     tablets.addStripe(partition, createPlacer().placeNextStripe(partition)));
         }
+    }
+
+    /// Returns whether `owner` can get a bucket set. Half of the cluster's replicas remain for the partitions of loads.
+    public boolean canAddBucketSet(PartitionState owner, int bucketCount) {
+        int replicaCount = owner.getTable().getDescriptor().definition().replicaCount();
+        int tabletCount = owner.getBucketSets().stream()
+                .mapToInt(set -> set.getTablets().size())
+                .sum();
+        return nodes.getNodes().size() >= replicaCount
+                && tabletCount + bucketCount <= Stripes.MAX_TABLET_COUNT
+                && tablets.getReplicaCount() + bucketCount * replicaCount <= MAX_REPLICA_COUNT / 2;
+    }
+
+    /// Requires [#canAddBucketSet].
+    public void addBucketSet(PartitionState owner, int bucketCount, boolean repeatsLastSet) {
+        BucketSetState set =
+                tablets.addBucketSet(owner, createPlacer().placeBucketSet(owner, bucketCount, repeatsLastSet));
+        assignReplicas(owner.getTable(), set.getTablets());
     }
 
     /// Like [#createPartition], but see [PartitionState#isStaged].

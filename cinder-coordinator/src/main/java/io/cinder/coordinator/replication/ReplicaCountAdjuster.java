@@ -94,7 +94,7 @@ public final class ReplicaCountAdjuster implements LeaderTask {
     private void scanPartitions() {
         for (int count = 0; count < MAX_SCANNED_TABLETS_PER_PASS && !unscannedPartitions.isEmpty(); ) {
             List<TabletState> partitionTablets =
-                    unscannedPartitions.removeFirst().getTablets();
+                    unscannedPartitions.removeFirst().listAllTablets();
             partitionTablets.stream().filter(ReplicaCountAdjuster::isUnsettled).forEach(pendingTablets::add);
             count += partitionTablets.size();
         }

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 public record TabletGroups(MovePlan plan) {
     /// Returns the group of which `newest` is the last tablet, from there backwards, or nothing if it is not the last.
     public List<TabletState> listGroup(TabletState newest) {
-        if (newest.getPartition().isDropped()) {
+        if (newest.getPartition().isDropped()
+                || newest.getPartition().findEnclosingSet().isPresent()) {
             return newest.getPartition().isRetained() ? List.of(newest) : List.of();
         }
         List<NodeId> nodeIds = plan.getNodeIds(newest);

@@ -43,7 +43,7 @@ public final class TabletRemover {
                     && !partition.isRetained()
                     && partition.getDropLogTimeMillis() <= maxDropLogTimeMillis) {
                 commands.add(new RemovePartition(partition.getId()));
-                tabletCount += partition.getTablets().size();
+                tabletCount += partition.listAllTablets().size();
             }
         }
         return commands;
@@ -55,7 +55,7 @@ public final class TabletRemover {
             return;
         }
         var tabletIdsByNode = new TreeMap<NodeId, List<TabletId>>();
-        for (TabletState tablet : partition.getTablets()) {
+        for (TabletState tablet : partition.listAllTablets()) {
             for (TabletPlacement.Holder holder : tablet.getPlacement().getHolders()) {
                 tabletIdsByNode
                         .computeIfAbsent(holder.nodeId(), _ -> new ArrayList<>())

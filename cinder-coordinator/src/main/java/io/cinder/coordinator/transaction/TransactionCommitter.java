@@ -215,7 +215,9 @@ public final class TransactionCommitter {
         List<TabletManifest> manifests = commit.listManifests();
         Set<TabletId> tabletIds = HashSet.newHashSet(manifests.size());
         for (TabletManifest manifest : manifests) {
-            if (!tabletIds.add(manifest.tabletId()) || manifest.segmentCount() < 1 || manifest.rowCount() < 1) {
+            if (!tabletIds.add(manifest.tabletId())
+                    || manifest.segmentCount() < 1
+                    || (manifest.rowCount() < 1 && manifest.restoredVersion() == 0)) {
                 throw new CinderException(
                         ErrorCode.INVALID_ARGUMENT,
                         "transactionId=%s has a repeated or empty manifest=%s".formatted(transaction.id(), manifest));

@@ -196,8 +196,8 @@ public final class ViewRepairPlanner implements LeaderTask {
             List<TabletVersionRanges> versions,
             List<List<NodeId>> sourceNodeIds) {
         ViewCoverage coverage = ViewPartitions.getCoverage(partition);
-        TableDescriptor baseTable =
-                partitions.getBasePartition(partition).getTable().getDescriptor();
+        PartitionState base = partitions.getBasePartition(partition);
+        TableDescriptor baseTable = base.getTable().getDescriptor();
         var repair = new ViewRepair(
                 partition.getTable().getId(),
                 partition.getKey(),
@@ -215,7 +215,8 @@ public final class ViewRepairPlanner implements LeaderTask {
                 removals.listRemovalsThrough(baseTable.id(), repair.appliedRemovalNumber()),
                 removals.listRemovalsBetween(
                         baseTable.id(), repair.appliedRemovalNumber(), repair.throughRemovalNumber()),
-                computeTimeout(partition, versions));
+                computeTimeout(partition, versions),
+                base.getBucketSets().isEmpty() ? null : base.toDescriptor());
         runningRepairs.put(node.getId(), repair);
         Futures.addCallback(
                 rpc.call(node.descriptor().address(), request, request.timeout())

@@ -121,6 +121,7 @@ final class LargeCluster {
                 Duration.ofSeconds(20),
                 defaults.historyRetention(),
                 Duration.ofSeconds(60),
+                defaults.rewriteDelay(),
                 defaults.publishFeedBytes(),
                 defaults.assignmentPageSize(),
                 defaults.targetTabletBytes(),

@@ -69,4 +69,27 @@ public final class Futures {
             }
         });
     }
+
+    /// Runs `step` on the event loop until it yields false. A recursive chain of futures would overflow the stack when
+    /// it completes.
+    public static CompletableFuture<Void> repeatStep(Scheduler scheduler, Supplier<CompletableFuture<Boolean>> step) {
+        var result = new CompletableFuture<Void>();
+        continueLoop(scheduler, step, result);
+        return result;
+    }
+
+    private static void continueLoop(
+            Scheduler scheduler, Supplier<CompletableFuture<Boolean>> step, CompletableFuture<Void> result) {
+        addCallback(
+                callOnEventLoop(scheduler, step),
+                scheduler,
+                continues -> {
+                    if (continues) {
+                        continueLoop(scheduler, step, result);
+                    } else {
+                        result.complete(null);
+                    }
+                },
+                result::completeExceptionally);
+    }
 }

@@ -7,7 +7,6 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Fingerprint;
 import io.cinder.core.runtime.Futures;
-import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.load.backup.RepositoryFiles.DataFile;
 import io.cinder.load.backup.RepositoryFiles.LabelFile;
@@ -68,7 +67,7 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
                 .thenCompose(earlierParts -> services.removedRowFinder()
                         .resolveRemovals(task.tabletId(), task.removals())
                         .thenCompose(removals -> services.replicas()
-                                .openSnapshot(task.tabletId(), task.version(), TIMEOUT)
+                                .openSnapshot(task.tabletId(), task.rewrittenVersion() + 1, task.version(), TIMEOUT)
                                 .thenCompose(snapshot -> exportTablet(task, snapshot, removals, earlierParts))));
     }
 
@@ -156,7 +155,7 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
                 .thenCompose(_ -> transaction.commit(
                         Fingerprint.NONE,
                         counters,
-                        commit -> commit.withRestoredVersion(task.source().version())))
+                        commit -> commit.withMergedVersions(0, task.source().version())))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         transaction.abort(CinderException.from(failure).getMessage());
@@ -181,26 +180,8 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
                 : CompletableFuture.completedFuture(false));
     }
 
-    /// Runs `step` until it yields false. A recursive chain of futures would overflow the stack when it completes.
     private CompletableFuture<Void> repeatStep(Supplier<CompletableFuture<Boolean>> step) {
-        var result = new CompletableFuture<Void>();
-        continueLoop(step, result);
-        return result;
-    }
-
-    private void continueLoop(Supplier<CompletableFuture<Boolean>> step, CompletableFuture<Void> result) {
-        Scheduler scheduler = services.node().environment().scheduler();
-        Futures.addCallback(
-                Futures.callOnEventLoop(scheduler, step),
-                scheduler,
-                continues -> {
-                    if (continues) {
-                        continueLoop(step, result);
-                    } else {
-                        result.complete(null);
-                    }
-                },
-                result::completeExceptionally);
+        return Futures.repeatStep(services.node().environment().scheduler(), step);
     }
 
     private <T> CompletableFuture<T> submitStep(Supplier<T> step) {

@@ -95,15 +95,14 @@ final class TabletExporter {
         Set<TabletIndex.FileEntry> storedFiles =
                 earlierParts.isEmpty() ? Set.of() : Set.copyOf(listFiles().values());
         List<TabletIndex.Part> intactParts = earlierParts.stream()
-                .filter(part ->
-                        getVersions(part).getMaxVersion() <= task.version() && storedFiles.containsAll(part.files()))
+                .filter(part -> listVersions().containsAll(getVersions(part)) && storedFiles.containsAll(part.files()))
                 .toList();
         List<TabletIndex.Part> parts = new ArrayList<>(selectUnchangedParts(intactParts));
         parts.removeIf(part -> !part.files().stream()
                 .allMatch(file -> verifiedFiles.verifyOnce(files, task, file, () -> isRestorable(file))));
         long reusedBytes = new TabletIndex(task.snapshot(), parts).getSizeBytes();
-        VersionSet missingVersions = VersionSet.ofRange(1, task.version())
-                .subtract(VersionSet.unionOf(Lists.transform(parts, TabletExporter::getVersions)));
+        VersionSet missingVersions =
+                listVersions().subtract(VersionSet.unionOf(Lists.transform(parts, TabletExporter::getVersions)));
         if (!missingVersions.isEmpty()) {
             parts.add(writePart(missingVersions));
         }
@@ -252,6 +251,10 @@ final class TabletExporter {
 
     private Map<Integer, DeleteVector> findRemovedRows(Segment segment) {
         return removals.findRemovedRows(segment, onStep);
+    }
+
+    private VersionSet listVersions() {
+        return VersionSet.ofRange(task.rewrittenVersion() + 1, task.version());
     }
 
     private Map<String, TabletIndex.FileEntry> listFiles() {

@@ -168,7 +168,7 @@ final class TabletRouter {
     /// Adopts the current placement of the touched tablets. A tablet that no longer exists makes the commit abort.
     void updatePlacement(TableSnapshot currentTable) {
         for (PartitionSnapshot partition : currentTable.partitions().values()) {
-            for (TabletDescriptor tablet : partition.descriptor().tablets()) {
+            for (TabletDescriptor tablet : partition.descriptor().listAllTablets()) {
                 TabletPart part = parts.get(tablet.id());
                 if (part != null) {
                     part.setTablet(tablet);

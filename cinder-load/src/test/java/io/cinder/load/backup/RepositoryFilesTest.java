@@ -151,7 +151,12 @@ class RepositoryFilesTest {
         var schema =
                 new TableSchema(1, List.of(new Column(0, "id", DataType.INT, true)), List.of(0), List.of(0), 1, null);
         return new BackupTask.BackUpTablet(
-                new CommittedPosition(new ClusterIdentity(ID, 0), 1, logIndex), schema, new TabletId(1), 1, List.of());
+                new CommittedPosition(new ClusterIdentity(ID, 0), 1, logIndex),
+                schema,
+                new TabletId(1),
+                1,
+                List.of(),
+                0);
     }
 
     private RepositoryFiles openFiles(String path) throws IOException {

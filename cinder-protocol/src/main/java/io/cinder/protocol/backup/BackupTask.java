@@ -14,7 +14,12 @@ public sealed interface BackupTask {
     /// Writes the rows of a local replica that the repository lacks.
     @TypeId(1)
     record BackUpTablet(
-            CommittedPosition snapshot, TableSchema schema, TabletId tabletId, long version, List<RowRemoval> removals)
+            CommittedPosition snapshot,
+            TableSchema schema,
+            TabletId tabletId,
+            long version,
+            List<RowRemoval> removals,
+            long rewrittenVersion)
             implements BackupTask {}
 
     @TypeId(2)

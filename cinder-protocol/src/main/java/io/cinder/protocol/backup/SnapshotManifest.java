@@ -68,13 +68,14 @@ public record SnapshotManifest(
     public record Partition(long key, int tabletCount, List<Tablet> tablets, int bucketCount) {}
 
     /// @param indexPath the file that lists the tablet's data files; null if it has no rows, or is not copied yet
+    /// @param rewrittenVersion the rows through this version are in other tablets of the snapshot
     public record Tablet(
-            TabletId id, int index, long version, @Nullable String indexPath) {}
+            TabletId id, int index, long version, @Nullable String indexPath, long rewrittenVersion) {}
 
     /// Completes the plan of a backup with the files that it has written.
     public SnapshotManifest withPaths(Map<TabletId, String> indexPaths, List<String> newLabelPaths) {
-        UnaryOperator<Tablet> addPath =
-                tablet -> new Tablet(tablet.id(), tablet.index(), tablet.version(), indexPaths.get(tablet.id()));
+        UnaryOperator<Tablet> addPath = tablet -> new Tablet(
+                tablet.id(), tablet.index(), tablet.version(), indexPaths.get(tablet.id()), tablet.rewrittenVersion());
         return new SnapshotManifest(
                 position,
                 epochMillis,

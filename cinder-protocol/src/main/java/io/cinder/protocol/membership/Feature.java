@@ -8,6 +8,10 @@ public enum Feature {
     /// the task results of an ended backup or restore stay.
     BOUNDED_COMMANDS(FeatureLevel.LEVEL_4, "This command"),
 
+    /// The rewrite by bucket: `BucketSet`s in descriptors, their commands and `BUCKET_SET` records, `baseVersion` of
+    /// manifests, `discardedVersion` of assignments, `rewrittenVersion` in backups, and `LoadSource.REWRITE`.
+    BUCKET_SETS(FeatureLevel.LEVEL_4, "A rewrite by bucket"),
+
     /// Snapshots with only the changed tables of the catalog, and only the changed tablets of a partition.
     CATALOG_DELTAS(FeatureLevel.LEVEL_4, "An incremental catalog"),
 

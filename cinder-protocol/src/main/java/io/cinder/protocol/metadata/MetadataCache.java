@@ -179,7 +179,12 @@ record MetadataCache(
             tablets.set(changes.placementIndexes()[index], changes.placements().get(index));
         }
         return new PartitionDescriptor(
-                known.id(), known.key(), List.copyOf(tablets), known.bucketCount(), known.viewCoverage());
+                known.id(),
+                known.key(),
+                List.copyOf(tablets),
+                known.bucketCount(),
+                known.viewCoverage(),
+                known.bucketSets());
     }
 
     private static long[] mergeVersions(long[] known, ReadSnapshot.TabletChanges changes) {

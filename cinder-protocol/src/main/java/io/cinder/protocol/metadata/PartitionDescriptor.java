@@ -1,5 +1,7 @@
 package io.cinder.protocol.metadata;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.cinder.core.id.PartitionId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +12,14 @@ import org.jspecify.annotations.Nullable;
 /// @param tablets in the order of their [Stripes], and in each by bucket
 /// @param bucketCount the table's when the partition was created
 /// @param viewCoverage null unless the partition belongs to a [MaterializedView]
+/// @param bucketSets where the rewritten versions of `tablets` are stored
 public record PartitionDescriptor(
         PartitionId id,
         long key,
         List<TabletDescriptor> tablets,
         int bucketCount,
-        @Nullable ViewCoverage viewCoverage) {
+        @Nullable ViewCoverage viewCoverage,
+        List<BucketSet> bucketSets) {
     public PartitionDescriptor {
         // A coordinator of 0.1.0 sends no count, and has no further stripes.
         bucketCount = bucketCount == 0 ? tablets.size() : bucketCount;
@@ -27,6 +31,11 @@ public record PartitionDescriptor(
     }
 
     public PartitionDescriptor(PartitionId id, long key, List<TabletDescriptor> tablets, int bucketCount) {
-        this(id, key, tablets, bucketCount, null);
+        this(id, key, tablets, bucketCount, null, List.of());
+    }
+
+    /// Returns the load tablets, and then those of each [BucketSet].
+    public Iterable<TabletDescriptor> listAllTablets() {
+        return Iterables.concat(tablets, Iterables.concat(Lists.transform(bucketSets, BucketSet::tablets)));
     }
 }

@@ -105,6 +105,14 @@ public record ReadSnapshot(long knownCatalogVersion, long knownNodesVersion, Lis
             return 2 * changes.versions().length
                     + VALUES_PER_RECORD * changes.placements().size();
         }
-        return partition.tabletVersions().length * (partition.descriptor() == null ? 1 : VALUES_PER_RECORD);
+        PartitionDescriptor descriptor = partition.descriptor();
+        return descriptor == null
+                ? partition.tabletVersions().length
+                : VALUES_PER_RECORD
+                        * (partition.tabletVersions().length
+                                + descriptor.bucketSets().stream()
+                                        .mapToInt(set -> set.tablets().size()
+                                                + set.ranges().size())
+                                        .sum());
     }
 }

@@ -1,5 +1,6 @@
 package io.cinder.protocol.metadata;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.TableId;
@@ -18,7 +19,7 @@ public record ReadTabletSizes(TableId tableId, @Nullable List<Long> partitionKey
     /// Returns requests for all partitions of `table`, each of which takes the leader a few milliseconds.
     public static List<ReadTabletSizes> createPages(TableSnapshot table) {
         int maxTabletCount = table.partitions().values().stream()
-                .mapToInt(partition -> partition.tabletVersions().length)
+                .mapToInt(partition -> Iterables.size(partition.descriptor().listAllTablets()))
                 .max()
                 .orElse(1);
         List<List<Long>> pages = Lists.partition(

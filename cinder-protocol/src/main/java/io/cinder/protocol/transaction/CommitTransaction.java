@@ -119,9 +119,10 @@ public record CommitTransaction(
     }
 
     /// See [TabletManifest#restoredVersion].
-    public CommitTransaction withRestoredVersion(long version) {
+    public CommitTransaction withMergedVersions(long baseVersion, long version) {
         List<TabletManifest> restored = tablets.stream()
-                .map(part -> new TabletManifest(part.tabletId(), part.segmentCount(), part.rowCount(), version))
+                .map(part ->
+                        new TabletManifest(part.tabletId(), part.segmentCount(), part.rowCount(), version, baseVersion))
                 .toList();
         return new CommitTransaction(
                 transactionId,

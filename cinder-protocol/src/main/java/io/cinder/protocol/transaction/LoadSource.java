@@ -7,5 +7,6 @@ public enum LoadSource {
     FILE_LOAD,
     ROUTINE_LOAD,
     RESTORE,
-    VIEW_REPAIR
+    VIEW_REPAIR,
+    REWRITE
 }

@@ -4,10 +4,12 @@ import io.cinder.core.id.TabletId;
 
 /// A tablet's whole part of a load: the segments with indexes from 0 to `segmentCount - 1`.
 ///
-/// @param restoredVersion 0 for load segments. Otherwise the segments are merged ones from a backup, with the versions
-///     from 1 through this one, and the tablet must be empty.
-public record TabletManifest(TabletId tabletId, int segmentCount, long rowCount, long restoredVersion) {
+/// @param restoredVersion 0 for load segments. Otherwise the segments are merged ones from a backup or a rewrite, with
+///     the versions after `baseVersion` through this one.
+/// @param baseVersion the version that the tablet must have before merged segments
+public record TabletManifest(
+        TabletId tabletId, int segmentCount, long rowCount, long restoredVersion, long baseVersion) {
     public TabletManifest(TabletId tabletId, int segmentCount, long rowCount) {
-        this(tabletId, segmentCount, rowCount, 0);
+        this(tabletId, segmentCount, rowCount, 0, 0);
     }
 }

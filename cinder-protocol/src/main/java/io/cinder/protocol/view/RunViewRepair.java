@@ -9,6 +9,7 @@ import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.transport.TrafficClass;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// The leader's request to compute and commit a repair. A duplicate is harmless, because only one can commit.
 ///
@@ -18,6 +19,7 @@ import java.util.List;
 /// @param appliedRemovals those that the view partition reflects
 /// @param pendingRemovals those to apply, oldest first
 /// @param timeout of the scans and the transaction
+/// @param rewrittenBase the base partition if it has bucket sets, whose tablets then replace `sourceNodeIds`
 @TypeId(1253)
 public record RunViewRepair(
         ViewRepair repair,
@@ -27,7 +29,8 @@ public record RunViewRepair(
         long snapshotIndex,
         List<RowRemoval> appliedRemovals,
         List<RowRemoval> pendingRemovals,
-        Duration timeout)
+        Duration timeout,
+        @Nullable PartitionDescriptor rewrittenBase)
         implements Request<RunViewRepair.Response> {
 
     /// @param needsRebuild the removed rows cannot be subtracted, and nothing was committed

@@ -1,12 +1,18 @@
 package io.cinder.query.routing;
 
+import com.google.common.collect.Maps;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
+import io.cinder.protocol.metadata.StoredVersions;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.protocol.metadata.TabletVersionRanges;
 import io.cinder.query.plan.HashKeys;
 import io.cinder.query.plan.PartitionKeys;
 import io.cinder.query.plan.PlanNode;
@@ -17,18 +23,43 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/// Prunes partitions and buckets.
+/// Prunes partitions and buckets, and finds the tablets of rewritten rows.
 public final class TabletSelector {
 
-    private TabletSelector() {}
+    private interface BucketMapping {
+        int computeBucket(long hash, int bucketCount);
+    }
+
+    private final TableId tableId;
+    private final long @Nullable [] hashes;
+    private final @Nullable Integer replicaNumber;
+    private final Map<Integer, BitSet> bucketsByCount = new HashMap<>();
+    private final List<ScanTarget> targets = new ArrayList<>();
+
+    /// @param hashes those of the keys that can match; null for any key
+    private TabletSelector(TableId tableId, long @Nullable [] hashes, @Nullable Integer replicaNumber) {
+        this.tableId = tableId;
+        this.hashes = hashes;
+        this.replicaNumber = replicaNumber;
+    }
 
     /// Returns the tablets that may have rows for `scan`.
     ///
     /// @param replicaNumber if not null, the only replica that may answer
     public static List<ScanTarget> selectTablets(
             TableSnapshot table, PlanNode.TabletScan scan, @Nullable Integer replicaNumber) {
+        return selectTablets(table, scan, replicaNumber, Map.of());
+    }
+
+    /// Like the other overload, but takes only `selectedVersions` from the load tablets that have an entry there.
+    public static List<ScanTarget> selectTablets(
+            TableSnapshot table,
+            PlanNode.TabletScan scan,
+            @Nullable Integer replicaNumber,
+            Map<TabletId, TabletVersionRanges> selectedVersions) {
         TableDefinition definition = table.descriptor().definition();
         if (replicaNumber != null && (replicaNumber < 0 || replicaNumber >= definition.replicaCount())) {
             throw new CinderException(
@@ -38,39 +69,86 @@ public final class TabletSelector {
         }
         long[] hashes = HashKeys.computeHashes(scan, definition.schema().hashColumnIds())
                 .orElse(null);
-        Map<Integer, BitSet> bucketsByCount = new HashMap<>();
-        List<ScanTarget> targets = new ArrayList<>();
+        var selector = new TabletSelector(table.descriptor().id(), hashes, replicaNumber);
         for (PartitionSnapshot partition : PartitionKeys.selectPartitions(table, scan)) {
-            int bucketCount = partition.descriptor().bucketCount();
-            BitSet buckets = bucketsByCount.computeIfAbsent(bucketCount, count -> selectBuckets(hashes, count));
-            for (int index = 0; index < partition.tabletVersions().length; index++) {
-                int bucket = index % bucketCount;
-                if (partition.tabletVersions()[index] > 0 && (buckets.get(bucket) || partition.hasSharedTablets())) {
-                    TabletDescriptor tablet = partition.descriptor().tablets().get(index);
-                    List<NodeId> nodeIds = tablet.replicaNodeIds();
-                    if (replicaNumber != null && replicaNumber >= nodeIds.size()) {
-                        throw new CinderException(
-                                ErrorCode.VERSION_NOT_AVAILABLE,
-                                "replica=%d of tabletId=%s is still being added".formatted(replicaNumber, tablet.id()));
-                    }
-                    targets.add(new ScanTarget(
-                            table.descriptor().id(),
-                            tablet.id(),
-                            partition.tabletVersions()[index],
-                            replicaNumber == null ? nodeIds : List.of(nodeIds.get(replicaNumber)),
-                            /* excludesOwnBucket= */ !buckets.get(bucket)));
-                }
-            }
+            List<TabletDescriptor> tablets = partition.descriptor().tablets();
+            selector.addPartition(partition.descriptor(), partition.hasSharedTablets(), index -> {
+                long version = partition.tabletVersions()[index];
+                TabletVersionRanges selected = version == 0 || selectedVersions.isEmpty()
+                        ? null
+                        : selectedVersions.get(tablets.get(index).id());
+                return selected == null ? StoredVersions.listFirstVersions(version) : selected.bounds();
+            });
         }
-        return targets;
+        return selector.targets;
     }
 
-    private static BitSet selectBuckets(long @Nullable [] hashes, int bucketCount) {
+    /// Returns the tablets that store `versions` of the load tablets of `partition`.
+    public static List<ScanTarget> locateVersions(
+            TableId tableId, PartitionDescriptor partition, List<TabletVersionRanges> versions) {
+        Map<TabletId, TabletVersionRanges> versionsById = Maps.uniqueIndex(versions, TabletVersionRanges::tabletId);
+        var selector = new TabletSelector(tableId, null, null);
+        selector.addPartition(
+                partition,
+                /* hasSharedTablets= */ true,
+                index -> {
+                    TabletVersionRanges selected =
+                            versionsById.get(partition.tablets().get(index).id());
+                    return selected == null ? StoredVersions.listFirstVersions(0) : selected.bounds();
+                });
+        return selector.targets;
+    }
+
+    private void addPartition(PartitionDescriptor partition, boolean hasSharedTablets, IntFunction<long[]> getBounds) {
+        int bucketCount = partition.bucketCount();
+        BitSet buckets =
+                bucketsByCount.computeIfAbsent(bucketCount, count -> selectBuckets(count, BucketFunction::scaleHash));
+        StoredVersions stored = StoredVersions.locateVersions(partition, getBounds);
+        for (int index = 0; index < stored.loadTabletBounds().length; index++) {
+            long[] bounds = stored.loadTabletBounds()[index];
+            if (bounds.length > 0 && (hasSharedTablets || buckets.get(index % bucketCount))) {
+                addTarget(
+                        partition.tablets().get(index),
+                        bounds,
+                        /* excludesOwnBucket= */ !buckets.get(index % bucketCount));
+            }
+        }
+        for (int setIndex = 0; setIndex < stored.bucketSetBounds().length; setIndex++) {
+            long[] bounds = stored.bucketSetBounds()[setIndex];
+            List<TabletDescriptor> tablets =
+                    partition.bucketSets().get(setIndex).tablets();
+            if (bounds.length > 0) {
+                selectBuckets(tablets.size(), BucketFunction::computeRewriteBucket).stream()
+                        .forEach(bucket -> addTarget(tablets.get(bucket), bounds, /* excludesOwnBucket= */ false));
+            }
+        }
+    }
+
+    private void addTarget(TabletDescriptor tablet, long[] bounds, boolean excludesOwnBucket) {
+        List<NodeId> nodeIds = tablet.replicaNodeIds();
+        if (replicaNumber != null && replicaNumber >= nodeIds.size()) {
+            throw new CinderException(
+                    ErrorCode.VERSION_NOT_AVAILABLE,
+                    "replica=%d of tabletId=%s is still being added".formatted(replicaNumber, tablet.id()));
+        }
+        var target = new ScanTarget(
+                tableId,
+                tablet.id(),
+                bounds[bounds.length - 1] - 1,
+                replicaNumber == null ? nodeIds : List.of(nodeIds.get(replicaNumber)),
+                excludesOwnBucket);
+        targets.add(
+                bounds.length == 2 && bounds[0] == 1
+                        ? target
+                        : target.selectVersions(new TabletVersionRanges(tablet.id(), bounds)));
+    }
+
+    private BitSet selectBuckets(int bucketCount, BucketMapping mapping) {
         var buckets = new BitSet();
         if (hashes == null) {
             buckets.set(0, bucketCount);
         } else {
-            Arrays.stream(hashes).forEach(hash -> buckets.set(BucketFunction.scaleHash(hash, bucketCount)));
+            Arrays.stream(hashes).forEach(hash -> buckets.set(mapping.computeBucket(hash, bucketCount)));
         }
         return buckets;
     }

@@ -31,6 +31,10 @@ public sealed interface ScanRequest extends Message {
         public TabletVersion(TabletId tabletId, long version, boolean excludesOwnBucket) {
             this(tabletId, version, excludesOwnBucket, new long[0]);
         }
+
+        public long getFirstVersion() {
+            return versionBounds.length == 0 ? 1 : versionBounds[0];
+        }
     }
 
     /// @param scanId chosen at random by the caller

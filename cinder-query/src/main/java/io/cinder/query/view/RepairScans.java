@@ -6,6 +6,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.RowPredicate;
 import io.cinder.protocol.metadata.RowRemoval;
@@ -17,6 +18,7 @@ import io.cinder.query.plan.PlanNode;
 import io.cinder.query.plan.Pushdown;
 import io.cinder.query.plan.RowPredicates;
 import io.cinder.query.routing.ScanTarget;
+import io.cinder.query.routing.TabletSelector;
 import io.cinder.sql.expression.Coercions;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.ExpressionBinder;
@@ -52,6 +54,11 @@ public final class RepairScans {
     }
 
     public List<ScanTarget> listTargets() {
+        PartitionDescriptor rewritten = request.rewrittenBase();
+        if (rewritten != null) {
+            return TabletSelector.locateVersions(
+                    request.baseTable().id(), rewritten, request.repair().versions());
+        }
         return Streams.zip(
                         request.repair().versions().stream(),
                         request.sourceNodeIds().stream(),

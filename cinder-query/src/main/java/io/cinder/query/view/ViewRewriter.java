@@ -123,16 +123,11 @@ public final class ViewRewriter {
 
     /// Like [TabletSelector#selectTablets], for any `Gather` of the query.
     public List<ScanTarget> selectTablets(PlanNode.Gather gather, @Nullable Integer replicaNumber) {
-        List<ScanTarget> targets = TabletSelector.selectTablets(
-                requireNonNull(tables.get(gather.tableName())), gather.getScan(), replicaNumber);
-        Map<TabletId, TabletVersionRanges> gaps = gapsByName.get(gather.tableName());
-        return gaps == null
-                ? targets
-                : targets.stream()
-                        .map(target -> gaps.containsKey(target.tabletId())
-                                ? target.selectVersions(gaps.get(target.tabletId()))
-                                : target)
-                        .toList();
+        return TabletSelector.selectTablets(
+                requireNonNull(tables.get(gather.tableName())),
+                gather.getScan(),
+                replicaNumber,
+                gapsByName.getOrDefault(gather.tableName(), Map.of()));
     }
 
     /// Like [Pushdown#addAggregate], but reads the view with the fewest rows among those that give the same result.

@@ -44,6 +44,14 @@ public final class CoordinatorOptions extends ServerOptions {
             Math.toIntExact(CoordinatorConfig.DEFAULT.historyRetention().toSeconds());
 
     @Option(
+            names = "--rewrite-delay-seconds",
+            paramLabel = "SECONDS",
+            description =
+                    "How long a partition has hardly grown before it is rewritten by bucket; 0 for never. Default: ${DEFAULT-VALUE}.")
+    int rewriteDelaySeconds =
+            Math.toIntExact(CoordinatorConfig.DEFAULT.rewriteDelay().toSeconds());
+
+    @Option(
             names = "--target-tablet-bytes",
             paramLabel = "BYTES",
             description = "The size of shared tablets at which their partition gets more. Default: ${DEFAULT-VALUE}.")
@@ -64,6 +72,7 @@ public final class CoordinatorOptions extends ServerOptions {
                 snapshotRetentionSeconds >= 0, "snapshot-retention-seconds=%s is negative", snapshotRetentionSeconds);
         checkArgument(
                 historyRetentionSeconds > 0, "history-retention-seconds=%s is not positive", historyRetentionSeconds);
+        checkArgument(rewriteDelaySeconds >= 0, "rewrite-delay-seconds=%s is negative", rewriteDelaySeconds);
         checkArgument(targetTabletBytes > 0, "target-tablet-bytes=%s is not positive", targetTabletBytes);
         CoordinatorConfig defaults = CoordinatorConfig.DEFAULT;
         return new CoordinatorConfig(
@@ -74,6 +83,7 @@ public final class CoordinatorOptions extends ServerOptions {
                 Duration.ofSeconds(removalDelaySeconds),
                 Duration.ofSeconds(historyRetentionSeconds),
                 Duration.ofSeconds(snapshotRetentionSeconds),
+                Duration.ofSeconds(rewriteDelaySeconds),
                 defaults.publishFeedBytes(),
                 defaults.assignmentPageSize(),
                 targetTabletBytes,

@@ -1,5 +1,7 @@
 package io.cinder.server.sql;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.PartitionId;
@@ -9,20 +11,23 @@ import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.Values;
 import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.metadata.BucketSet;
 import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.ReadTabletSizes;
+import io.cinder.protocol.metadata.StoredVersions;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.sql.statement.PartitionNames;
 import io.cinder.sql.statement.QualifiedName;
 import io.cinder.sql.statement.RowFilter;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +44,8 @@ final class LayoutListing {
 
     private final long lastRemovalIndex;
 
-    private record Tablet(PartitionSnapshot partition, int index) {
-        TabletDescriptor getDescriptor() {
-            return partition.descriptor().tablets().get(index);
-        }
-    }
+    private record Tablet(
+            PartitionSnapshot partition, TabletDescriptor descriptor, int bucket, long version, String kind) {}
 
     LayoutListing(QualifiedName tableName, StatementContext context) {
         TableSnapshot snapshot = null;
@@ -55,7 +57,7 @@ final class LayoutListing {
         table = snapshot;
         partitioning = table.descriptor().getSchema().partitioning();
         tabletCount = table.partitions().values().stream()
-                .mapToLong(partition -> partition.tabletVersions().length)
+                .mapToLong(partition -> Iterables.size(partition.descriptor().listAllTablets()))
                 .sum();
         context.getListingMemory().addBytes(BYTES_PER_TABLET_SIZE * tabletCount);
         long removalIndex = 0;
@@ -85,31 +87,54 @@ final class LayoutListing {
                 .addColumn(
                         "DataSize",
                         DataType.BIGINT,
-                        partition -> sumSizes(partition.descriptor().tablets()))
+                        partition -> sumSizes(partition.descriptor().listAllTablets()))
+                .addNumber("LookupTablets", LayoutListing::countLookupTablets)
                 .createResult(table.partitions().values(), filter);
     }
 
     StatementResult showTablets(MetadataClient metadata, RowFilter filter) {
-        Stream<Tablet> tablets = table.partitions().values().stream()
-                .flatMap(partition -> IntStream.range(0, partition.tabletVersions().length)
-                        .mapToObj(index -> new Tablet(partition, index)));
+        Stream<Tablet> tablets =
+                table.partitions().values().stream().flatMap(partition -> listTablets(partition).stream());
         return new ResultTable<Tablet>()
-                .addNumber("TabletId", tablet -> tablet.getDescriptor().id().value())
+                .addNumber("TabletId", tablet -> tablet.descriptor().id().value())
                 .addText("PartitionName", tablet -> getName(tablet.partition()))
-                .addNumber(
-                        "Bucket",
-                        tablet ->
-                                tablet.index() % tablet.partition().descriptor().bucketCount())
-                .addNumber("Version", tablet -> tablet.partition().tabletVersions()[tablet.index()])
+                .addNumber("Bucket", Tablet::bucket)
+                .addNumber("Version", Tablet::version)
                 .addText(
                         "Replicas",
-                        tablet -> formatNodeNames(tablet.getDescriptor().replicaNodeIds(), metadata))
-                .addColumn("DataSize", DataType.BIGINT, tablet -> sumSizes(List.of(tablet.getDescriptor())))
+                        tablet -> formatNodeNames(tablet.descriptor().replicaNodeIds(), metadata))
+                .addColumn("DataSize", DataType.BIGINT, tablet -> sumSizes(List.of(tablet.descriptor())))
+                .addText("Kind", Tablet::kind)
                 .streamResult(tablets, tabletCount, filter);
     }
 
-    private long sumSizes(List<TabletDescriptor> tablets) {
-        return tablets.stream()
+    private static List<Tablet> listTablets(PartitionSnapshot partition) {
+        PartitionDescriptor descriptor = partition.descriptor();
+        List<Tablet> tablets = new ArrayList<>();
+        for (int index = 0; index < partition.tabletVersions().length; index++) {
+            tablets.add(new Tablet(
+                    partition,
+                    descriptor.tablets().get(index),
+                    index % descriptor.bucketCount(),
+                    partition.tabletVersions()[index],
+                    "LOAD"));
+        }
+        for (BucketSet set : descriptor.bucketSets()) {
+            for (int bucket = 0; bucket < set.tablets().size(); bucket++) {
+                tablets.add(new Tablet(partition, set.tablets().get(bucket), bucket, set.getVersion(), "REWRITE"));
+            }
+        }
+        return tablets;
+    }
+
+    private static long countLookupTablets(PartitionSnapshot partition) {
+        int count = StoredVersions.locateSnapshot(partition.descriptor(), partition.tabletVersions())
+                .countTabletsPerKey();
+        return partition.hasSharedTablets() ? count : Math.min(count, 1);
+    }
+
+    private long sumSizes(Iterable<TabletDescriptor> tablets) {
+        return Streams.stream(tablets)
                 .mapToLong(tablet -> tabletSizesBytes.getOrDefault(tablet.id(), 0L))
                 .sum();
     }

@@ -52,6 +52,25 @@ record ClusterSettings(
         return new ClusterSettings(coordinatorCount, nodeCount, rackCount, coordinator, consensus, newNode);
     }
 
+    /// The target size gives most sets a bucket per node, and fills some.
+    ClusterSettings withRewrites() {
+        long seedBits = coordinator.nodeTimeout().toMillis();
+        var newCoordinator = new CoordinatorConfig(
+                coordinator.taskInterval(),
+                coordinator.nodeTimeout(),
+                coordinator.replacementGracePeriod(),
+                coordinator.maxIncomingReplicasPerNode(),
+                coordinator.tabletRemovalDelay(),
+                coordinator.historyRetention(),
+                coordinator.snapshotRetention(),
+                /* rewriteDelay= */ Duration.ofMillis(1 + seedBits % 200),
+                coordinator.publishFeedBytes(),
+                coordinator.assignmentPageSize(),
+                /* targetTabletBytes= */ 1_000L << (seedBits % 11),
+                coordinator.maxPushMessagesPerSecond());
+        return new ClusterSettings(coordinatorCount, nodeCount, rackCount, newCoordinator, consensus, node);
+    }
+
     private static NodeConfig drawNodeConfig(RandomGenerator random) {
         return new NodeConfig(
                 drawStorageConfig(random),
@@ -87,6 +106,7 @@ record ClusterSettings(
                 /* tabletRemovalDelay= */ Duration.ofMillis(random.nextInt(3000)),
                 /* historyRetention= */ Duration.ofSeconds(random.nextInt(5, 60)),
                 /* snapshotRetention= */ Duration.ofSeconds(12),
+                /* rewriteDelay= */ Duration.ZERO,
                 /* publishFeedBytes= */ random.nextBoolean() ? random.nextInt(1_200, 12_000) : 2_400_000,
                 random.nextInt(8, 100),
                 /* targetTabletBytes= */ addsStripes ? 300 : Long.MAX_VALUE,

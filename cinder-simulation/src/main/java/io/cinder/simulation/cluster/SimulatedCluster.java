@@ -35,6 +35,12 @@ public final class SimulatedCluster {
         this(simulation, ClusterSettings.drawSettings(simulation.getRandom()));
     }
 
+    /// Returns a cluster that rewrites each partition by bucket at every short pause of its loads.
+    public static SimulatedCluster withRewrites(Simulation simulation) {
+        return new SimulatedCluster(
+                simulation, ClusterSettings.drawSettings(simulation.getRandom()).withRewrites());
+    }
+
     /// @param writesRuns whether file loads into shared tablets write all their rows as runs, or stage them all
     public static SimulatedCluster forFileLoads(Simulation simulation, boolean writesRuns) {
         return new SimulatedCluster(

@@ -29,6 +29,9 @@ public enum Defect {
     /// A commit without deltas leaves no gap in a materialized view.
     NO_VIEW_GAPS,
 
+    /// A rewrite gives its rows the wrong versions.
+    UNSHIFTED_REWRITE,
+
     /// The segment log acknowledges without a sync.
     NO_FSYNC;
 
@@ -91,6 +94,11 @@ public enum Defect {
                 Map.of(
                         "io.cinder.protocol.metadata.ViewCoverage",
                         ClassPatch.replaceResult("addGaps", code -> code.aload(0)));
+            case UNSHIFTED_REWRITE ->
+                Map.of(
+                        "io.cinder.load.rewrite.RewriteAttempt",
+                        ClassPatch.replaceCalls(
+                                "getVersionShift", (code, _) -> code.pop().lconst_0()));
             case NO_FSYNC ->
                 Map.of("io.cinder.storage.log.SegmentLog", ClassPatch.replaceCalls("sync", (code, _) -> code.pop()));
         };

@@ -1,5 +1,7 @@
 package io.cinder.simulation.workload;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.error.CinderException;
@@ -15,7 +17,6 @@ import io.cinder.storage.segment.ColumnChunk;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -24,11 +25,11 @@ import java.util.stream.IntStream;
 final class ReplicaScan {
     private ReplicaScan() {}
 
-    /// Runs on the node's event loop.
+    /// Returns the rows by version. Runs on the node's event loop.
     ///
     /// @param delay how long the snapshot stays open before it is read, while compaction may replace its segments
-    static CompletableFuture<List<Payload.Row>> scanReplica(
-            NodeServices node, int clusterEpoch, TabletId tabletId, long version, Duration delay) {
+    static CompletableFuture<ListMultimap<Long, Payload.Row>> scanReplica(
+            NodeServices node, int clusterEpoch, TabletId tabletId, long firstVersion, long version, Duration delay) {
         // The scan service makes this check for queries.
         if (node.context().clusterEpoch() != clusterEpoch) {
             return CompletableFuture.failedFuture(new CinderException(
@@ -37,14 +38,15 @@ final class ReplicaScan {
         Environment environment = node.context().environment();
         return node.storage()
                 .getReplicaReader()
-                .openSnapshot(tabletId, version, TableRead.STEP_TIMEOUT)
+                .openSnapshot(tabletId, firstVersion, version, TableRead.STEP_TIMEOUT)
                 .thenCompose(snapshot -> Futures.completeAfter(environment.scheduler(), delay)
                         .thenCompose(_ -> environment.workers().submit(WorkClass.QUERY, () -> readRows(snapshot))));
     }
 
-    private static List<Payload.Row> readRows(TabletSnapshot snapshot) {
+    private static ListMultimap<Long, Payload.Row> readRows(TabletSnapshot snapshot) {
         try (snapshot) {
-            var rows = new ArrayList<Payload.Row>();
+            ListMultimap<Long, Payload.Row> rows =
+                    MultimapBuilder.treeKeys().arrayListValues().build();
             for (SegmentSelection selection : snapshot.openSegments()) {
                 try {
                     IntStream.range(0, selection.segment().getRowGroupCount())
@@ -60,7 +62,8 @@ final class ReplicaScan {
         }
     }
 
-    private static void readRowGroup(SegmentSelection selection, int rowGroupIndex, List<Payload.Row> rows) {
+    private static void readRowGroup(
+            SegmentSelection selection, int rowGroupIndex, ListMultimap<Long, Payload.Row> rows) {
         Segment segment = selection.segment();
         long[] versions = ((LongVector) readColumn(segment, rowGroupIndex, Segment.VERSION_COLUMN)).getValues();
         List<ColumnVector> columns = Payload.COLUMNS.stream()
@@ -68,7 +71,7 @@ final class ReplicaScan {
                 .toList();
         for (int index = 0; index < segment.getRowCount(rowGroupIndex); index++) {
             if (selection.versions().contains(versions[index])) {
-                rows.add(Payload.Row.decodeRow(columns::get, index));
+                rows.put(versions[index], Payload.Row.decodeRow(columns::get, index));
             }
         }
     }

@@ -52,6 +52,7 @@ final class TableAdministrator {
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
+    private final boolean sharesAllTablets;
     private final List<Table> tables = new ArrayList<>();
 
     /// Includes the models of replaced tables, whose stalled pushes may still get answers.
@@ -61,6 +62,11 @@ final class TableAdministrator {
     private int createdTableCount;
 
     TableAdministrator(SimulatedCluster cluster) {
+        this(cluster, /* sharesAllTablets= */ false);
+    }
+
+    TableAdministrator(SimulatedCluster cluster, boolean sharesAllTablets) {
+        this.sharesAllTablets = sharesAllTablets;
         this.cluster = cluster;
         this.random = cluster.getSimulation().getRandom();
     }
@@ -191,7 +197,9 @@ final class TableAdministrator {
                                 name,
                                 schema,
                                 REPLICA_COUNT,
-                                Map.of(TableDefinition.SHARED_TABLETS_PROPERTY, String.valueOf(random.nextBoolean()))),
+                                Map.of(
+                                        TableDefinition.SHARED_TABLETS_PROPERTY,
+                                        String.valueOf(random.nextBoolean() || sharesAllTablets))),
                         false))
                 .thenCompose(_ -> readCatalog())
                 .thenApply(catalog -> catalog.getTable(Workload.DATABASE, name));

@@ -1,15 +1,21 @@
 package io.cinder.simulation.workload;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.metadata.BucketSet;
 import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedNode;
+import io.cinder.storage.segment.BucketFunction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,37 +102,100 @@ final class TableRead {
     }
 
     private void scanTablets(TableSnapshot snapshot, Function<TabletDescriptor, NodeId> replicaChooser) {
-        var scans = new ArrayList<CompletableFuture<Void>>();
+        List<CompletableFuture<?>> scans = new ArrayList<>();
         for (PartitionSnapshot partition : snapshot.partitions().values()) {
-            List<TabletDescriptor> tablets = partition.descriptor().tablets();
-            for (int bucketIndex = 0; bucketIndex < tablets.size(); bucketIndex++) {
-                TabletDescriptor tablet = tablets.get(bucketIndex);
-                scans.add(scanTablet(
-                        tablet, replicaChooser.apply(tablet), partition.tabletVersions()[bucketIndex]));
-            }
+            scans.addAll(scanPartition(snapshot.descriptor().getSchema(), partition, replicaChooser));
         }
         continueWith(Futures.allOf(scans), _ -> checkRows(rows));
     }
 
-    private CompletableFuture<Void> scanTablet(TabletDescriptor tablet, NodeId nodeId, long version) {
+    /// Checks the invariant of [BucketSet]: with its rewritten rows, each load tablet still has all its versions.
+    private List<CompletableFuture<?>> scanPartition(
+            TableSchema schema, PartitionSnapshot partition, Function<TabletDescriptor, NodeId> replicaChooser) {
+        List<TabletDescriptor> tablets = partition.descriptor().tablets();
+        long[] rewrittenVersions = new long[tablets.size()];
+        ListMultimap<Integer, Payload.Row> rewrittenRows = ArrayListMultimap.create();
+        List<CompletableFuture<?>> bucketScans = new ArrayList<>();
+        for (BucketSet set : partition.descriptor().bucketSets()) {
+            set.ranges()
+                    .forEach(range -> rewrittenVersions[range.sourceIndex()] =
+                            Math.max(rewrittenVersions[range.sourceIndex()], range.lastVersion()));
+            IntStream.range(0, set.tablets().size()).forEach(bucket -> {
+                TabletDescriptor tablet = set.tablets().get(bucket);
+                bucketScans.add(scanTablet(
+                        tablet,
+                        replicaChooser.apply(tablet),
+                        1,
+                        set.getVersion(),
+                        CompletableFuture.allOf(),
+                        rowsByVersion -> rowsByVersion.forEach((version, row) -> {
+                            checkBucket(schema, row, bucket, set.tablets().size());
+                            rewrittenRows.put(findSourceIndex(set, version), row);
+                        })));
+            });
+        }
+        return IntStream.range(0, tablets.size())
+                .<CompletableFuture<?>>mapToObj(index -> scanTablet(
+                        tablets.get(index),
+                        replicaChooser.apply(tablets.get(index)),
+                        rewrittenVersions[index] + 1,
+                        partition.tabletVersions()[index],
+                        Futures.allOf(bucketScans),
+                        rowsByVersion -> {
+                            List<Payload.Row> tabletRows = new ArrayList<>(rewrittenRows.get(index));
+                            tabletRows.addAll(rowsByVersion.values());
+                            tabletCheck.checkTabletRead(
+                                    tablets.get(index).id(), partition.tabletVersions()[index], tabletRows);
+                            rows.addAll(tabletRows);
+                        }))
+                .toList();
+    }
 
+    private static int findSourceIndex(BucketSet set, long version) {
+        return set.ranges().stream()
+                .filter(range -> version <= range.getEndVersion())
+                .findFirst()
+                .orElseThrow()
+                .sourceIndex();
+    }
+
+    private static void checkBucket(TableSchema schema, Payload.Row row, int bucket, int bucketCount) {
+        List<Object> values = List.of(row.payloadId(), (long) row.rowIndex(), row.soldOn(), row.sku());
+        long hash = BucketFunction.computeHash(
+                Lists.transform(
+                        schema.hashColumnIds(), id -> Payload.COLUMNS.get(id).type()),
+                Lists.transform(schema.hashColumnIds(), values::get));
+        if (BucketFunction.computeRewriteBucket(hash, bucketCount) != bucket) {
+            throw new PromiseViolation(
+                    PromiseViolation.Promise.DURABLE_AND_VISIBLE,
+                    "A lookup misses %s, which is in bucket=%d of bucketCount=%d".formatted(row, bucket, bucketCount));
+        }
+    }
+
+    /// @param check runs once `prerequisite` has completed too
+    private CompletableFuture<Void> scanTablet(
+            TabletDescriptor tablet,
+            NodeId nodeId,
+            long firstVersion,
+            long version,
+            CompletableFuture<?> prerequisite,
+            Consumer<ListMultimap<Long, Payload.Row>> check) {
         Duration delay = cluster.drawDuration(MAX_SCAN_DELAY_MILLIS);
         var checked = new CompletableFuture<Void>();
         continueWith(
                 cluster.getNode(nodeId)
-                        .submitRequest(
-                                node -> ReplicaScan.scanReplica(node, clusterEpoch, tablet.id(), version, delay)),
-                tabletRows -> {
+                        .submitRequest(node ->
+                                ReplicaScan.scanReplica(node, clusterEpoch, tablet.id(), firstVersion, version, delay)),
+                tabletRows -> continueWith(prerequisite, _ -> {
                     LOG.debug(
                             "Read tabletId={} version={} on nodeId={}: rowCount={}",
                             tablet.id(),
                             version,
                             nodeId,
                             tabletRows.size());
-                    tabletCheck.checkTabletRead(tablet.id(), version, tabletRows);
-                    rows.addAll(tabletRows);
+                    check.accept(tabletRows);
                     checked.complete(null);
-                });
+                }));
         return checked;
     }
 

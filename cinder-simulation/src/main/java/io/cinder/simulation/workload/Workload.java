@@ -43,6 +43,7 @@ public final class Workload {
     private final RandomGenerator random;
     private final TableAdministrator administrator;
     private final List<SentPayload> sentPayloads = new ArrayList<>();
+    private final boolean favorsRewrites;
     private final boolean usesTwoPhases;
     private final Optional<FileLoadClient> fileLoads;
     private final Optional<SimulatedTopic> topic;
@@ -59,9 +60,17 @@ public final class Workload {
 
     /// Requires that `cluster` has not started yet.
     public Workload(SimulatedCluster cluster) {
+        this(cluster, /* favorsRewrites= */ false);
+    }
+
+    /// Requires that `cluster` has not started yet.
+    ///
+    /// @param favorsRewrites gives all tables shared tablets, and always corrects and backs up one of them
+    public Workload(SimulatedCluster cluster, boolean favorsRewrites) {
+        this.favorsRewrites = favorsRewrites;
         this.cluster = cluster;
         this.random = cluster.getSimulation().getRandom();
-        this.administrator = new TableAdministrator(cluster);
+        this.administrator = new TableAdministrator(cluster, favorsRewrites);
         this.views = cluster.getSimulation().getSeed() % SEEDS_PER_VIEW_CLIENT == 0
                 ? Optional.of(new ViewClient(cluster))
                 : Optional.empty();
@@ -73,7 +82,7 @@ public final class Workload {
     public void createTables() {
         Simulation simulation = cluster.getSimulation();
         simulation.await(administrator.createDatabase());
-        if (random.nextInt(3) == 0) {
+        if (random.nextInt(3) == 0 || favorsRewrites) {
             corrections = Optional.of(createCorrectionClient());
         }
         if (simulation.getSeed() % SEEDS_PER_CATALOG_CLIENT == 0) {

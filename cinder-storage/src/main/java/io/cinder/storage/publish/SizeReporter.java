@@ -37,7 +37,7 @@ final class SizeReporter {
             Replica replica = changedReplicas.removeFirst();
             remainingCount--;
             // The growth of a replica that is catching up is not a write rate.
-            if (replica.getSizeBytes() > 0 && !replica.hasGap()) {
+            if ((replica.getSizeBytes() > 0 || replica.getDiscardedVersion() > 0) && !replica.hasGap()) {
                 unacknowledgedReplicas.add(replica);
             }
         }

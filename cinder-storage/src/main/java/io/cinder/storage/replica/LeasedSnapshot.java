@@ -18,19 +18,19 @@ import java.util.function.LongConsumer;
 final class LeasedSnapshot implements TabletSnapshot {
     private final RowsetVerifier verifier;
     private final Replica replica;
-    private final long version;
+    private final VersionSet versions;
     private final List<Rowset> rowsets;
     private final FileLease lease;
 
-    LeasedSnapshot(RowsetVerifier verifier, Replica replica, long version) {
+    LeasedSnapshot(RowsetVerifier verifier, Replica replica, long firstVersion, long version) {
         checkState(
-                replica.getContiguousVersion() >= version,
+                replica.getContiguousVersion() >= version && firstVersion > replica.getDiscardedVersion(),
                 "Read across a gap: tabletId=%s, version=%s",
                 replica.getTabletId(),
                 version);
         this.verifier = verifier;
         this.replica = replica;
-        this.version = version;
+        this.versions = VersionSet.ofRange(firstVersion, version);
         this.rowsets = replica.getRowsets();
         this.lease = replica.leaseRowsets();
     }
@@ -45,10 +45,10 @@ final class LeasedSnapshot implements TabletSnapshot {
         List<SegmentSelection> opened = new ArrayList<>(rowsets.size());
         int deferredCount = 0;
         for (Rowset rowset : rowsets) {
-            if (rowset.getVersions().getMinVersion() <= version) {
+            if (overlapsVersions(rowset.getVersions())) {
                 for (SegmentSelection selection : openRowset(rowset, ranges, addBytes)) {
-                    if (selection.versions().getMinVersion() <= version) {
-                        opened.add(excludeLaterVersions(selection));
+                    if (overlapsVersions(selection.versions())) {
+                        opened.add(excludeOtherVersions(selection));
                         deferredCount +=
                                 rowset.isDeferred() && selection.segment().overlapsRanges(ranges) ? 1 : 0;
                     }
@@ -93,16 +93,19 @@ final class LeasedSnapshot implements TabletSnapshot {
         }
     }
 
-    private SegmentSelection excludeLaterVersions(SegmentSelection selection) {
+    private boolean overlapsVersions(VersionSet other) {
+        return versions.containsAll(other) || versions.intersects(other);
+    }
+
+    private SegmentSelection excludeOtherVersions(SegmentSelection selection) {
         if (selection.segment().hasKeyIndex()) {
             throw new CinderException(
                     ErrorCode.VERSION_NOT_AVAILABLE,
                     "The node does not know yet that tabletId=%s belongs to a key table"
                             .formatted(replica.getTabletId()));
         }
-        return selection.versions().getMaxVersion() <= version
+        return versions.containsAll(selection.versions())
                 ? selection
-                : new SegmentSelection(
-                        selection.segment(), selection.versions().intersect(VersionSet.ofRange(1, version)));
+                : new SegmentSelection(selection.segment(), selection.versions().intersect(versions));
     }
 }

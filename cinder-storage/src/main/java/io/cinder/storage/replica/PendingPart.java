@@ -131,7 +131,7 @@ public final class PendingPart {
         List<StoredSegment> stored = new ArrayList<>();
         getCopy(diskIndex).forEach((_, segment) -> stored.add(segment.stored()));
         return binding.manifest().restoredVersion() > 0
-                ? new Rowset(VersionSet.ofRange(1, binding.version()), null, stored)
+                ? new Rowset(VersionSet.ofRange(binding.manifest().baseVersion() + 1, binding.version()), null, stored)
                 : new Rowset(VersionSet.of(binding.version()), id.transactionId(), stored);
     }
 }

@@ -45,6 +45,7 @@ public final class Replica {
     private VersionSet heldVersions = VersionSet.EMPTY;
     private List<NodeId> peerNodeIds = List.of();
     private long publishedVersion;
+    private long discardedVersion;
     private int segmentCount;
     private long sizeBytes;
     private int mergeRank;
@@ -129,6 +130,11 @@ public final class Replica {
     /// Returns the highest version that can be read: the replica holds every version from 1 to it.
     public long getContiguousVersion() {
         return heldVersions.getContiguousVersion();
+    }
+
+    /// Returns the last of the first versions, which count as held, but whose rows a rewrite has put in other tablets.
+    public long getDiscardedVersion() {
+        return discardedVersion;
     }
 
     public boolean hasGap() {
@@ -305,6 +311,16 @@ public final class Replica {
                 addMissingVersions(rowset.withVersions(remainingVersions));
             }
         }
+    }
+
+    /// A rowset with later versions keeps the discarded rows hidden until its next merge.
+    void discardVersionsThrough(long version) {
+        discardedVersion = version;
+        List<Rowset> affected = removeRowsets(rowset -> rowset.getVersions().getMinVersion() <= version);
+        heldVersions = heldVersions.union(VersionSet.ofRange(1, version));
+        affected.forEach(this::addMissingVersions);
+        awaitedParts.values().removeIf(binding -> binding.version() <= version);
+        retainUntilReplaced(maskedRowsets.removeEntries(masked -> heldVersions.containsAll(masked.getVersions())));
     }
 
     void markRemoved() {

@@ -10,5 +10,12 @@ public interface ReplicaReader {
     ///
     /// After `timeout`, the result fails with `REPLICA_NOT_FOUND` or `VERSION_NOT_AVAILABLE`.
     /// A caller that fails it ends the wait.
-    CompletableFuture<TabletSnapshot> openSnapshot(TabletId tabletId, long version, Duration timeout);
+    default CompletableFuture<TabletSnapshot> openSnapshot(TabletId tabletId, long version, Duration timeout) {
+        return openSnapshot(tabletId, 1, version, timeout);
+    }
+
+    /// Like the other overload, without the versions before `firstVersion`. It fails at once with
+    /// `VERSION_NOT_AVAILABLE` if the replica has discarded `firstVersion` after a rewrite.
+    CompletableFuture<TabletSnapshot> openSnapshot(
+            TabletId tabletId, long firstVersion, long version, Duration timeout);
 }

@@ -157,7 +157,11 @@ public final class ReplicaStore {
         Replica replica = getOrCreateReplica(assignment.tabletId(), assignment.tableId());
         replica.setHolders(assignment.holderNodeIds(), localNodeId);
         replica.advancePublishedVersion(assignment.version());
-        notifyListeners(replica);
+        if (assignment.discardedVersion() > replica.getDiscardedVersion()) {
+            changeRowsets(replica, () -> replica.discardVersionsThrough(assignment.discardedVersion()));
+        } else {
+            notifyListeners(replica);
+        }
     }
 
     /// Removes replicas with their rowsets. Pending parts stay, because their transactions may still be open.

@@ -67,20 +67,24 @@ public final class SnapshotReader implements ReplicaReader {
     }
 
     @Override
-    public CompletableFuture<TabletSnapshot> openSnapshot(TabletId tabletId, long version, Duration timeout) {
+    public CompletableFuture<TabletSnapshot> openSnapshot(
+            TabletId tabletId, long firstVersion, long version, Duration timeout) {
         Replica replica = replicas.findReplica(tabletId);
-        if (replica != null && canRead(replica, version)) {
-            return CompletableFuture.completedFuture(leaseSnapshot(replica, version));
+        if (replica != null && firstVersion <= replica.getDiscardedVersion()) {
+            return CompletableFuture.failedFuture(createDiscardError(replica, firstVersion));
         }
-        var read = new WaitingRead(tabletId, version, scheduler.getNanoTime() + timeout.toNanos());
+        if (replica != null && canRead(replica, version)) {
+            return CompletableFuture.completedFuture(leaseSnapshot(replica, firstVersion, version));
+        }
+        var read = new WaitingRead(tabletId, firstVersion, version, scheduler.getNanoTime() + timeout.toNanos());
         waitingReads.computeIfAbsent(tabletId, _ -> new ArrayList<>()).add(read);
         scheduleCatchUp(read, FIRST_CATCH_UP_DELAY.toNanos());
         catchUp.pollPublishes();
         return read.result;
     }
 
-    private TabletSnapshot leaseSnapshot(Replica replica, long version) {
-        return decorator.wrapSnapshot(replica, version, new LeasedSnapshot(verifier, replica, version));
+    private TabletSnapshot leaseSnapshot(Replica replica, long firstVersion, long version) {
+        return decorator.wrapSnapshot(replica, version, new LeasedSnapshot(verifier, replica, firstVersion, version));
     }
 
     private boolean canRead(Replica replica, long version) {
@@ -112,9 +116,13 @@ public final class SnapshotReader implements ReplicaReader {
             return;
         }
         for (WaitingRead read : List.copyOf(reads)) {
-            if (canRead(replica, read.version)) {
+            if (read.firstVersion <= replica.getDiscardedVersion()) {
                 removeRead(read);
-                TabletSnapshot snapshot = leaseSnapshot(replica, read.version);
+                CinderException failure = createDiscardError(replica, read.firstVersion);
+                scheduler.execute(() -> read.result.completeExceptionally(failure));
+            } else if (canRead(replica, read.version)) {
+                removeRead(read);
+                TabletSnapshot snapshot = leaseSnapshot(replica, read.firstVersion, read.version);
                 // The caller continues in a task of its own, and not in the middle of a change to the store.
                 scheduler.execute(() -> {
                     if (!read.result.complete(snapshot)) {
@@ -123,6 +131,13 @@ public final class SnapshotReader implements ReplicaReader {
                 });
             }
         }
+    }
+
+    private static CinderException createDiscardError(Replica replica, long firstVersion) {
+        return new CinderException(
+                ErrorCode.VERSION_NOT_AVAILABLE,
+                "Cannot read tabletId=%s from version=%d: since the snapshot, a rewrite has moved the rows through version=%d"
+                        .formatted(replica.getTabletId(), firstVersion, replica.getDiscardedVersion()));
     }
 
     private void failRead(WaitingRead read) {
@@ -158,12 +173,14 @@ public final class SnapshotReader implements ReplicaReader {
 
     private static final class WaitingRead {
         final TabletId tabletId;
+        final long firstVersion;
         final long version;
         final long deadlineNanos;
         final CompletableFuture<TabletSnapshot> result = new CompletableFuture<>();
         Cancellable timer = () -> {};
 
-        WaitingRead(TabletId tabletId, long version, long deadlineNanos) {
+        WaitingRead(TabletId tabletId, long firstVersion, long version, long deadlineNanos) {
+            this.firstVersion = firstVersion;
             this.tabletId = tabletId;
             this.version = version;
             this.deadlineNanos = deadlineNanos;

@@ -47,6 +47,7 @@ public final class BucketSplitter {
     private final RowGroupEncoder encoder = new RowGroupEncoder();
     private final ByteWriter encoded = new ByteWriter();
     private final List<Bucket> buckets;
+    private List<SegmentSelection> currentInputs = List.of();
     private @Nullable Group group;
     private long[] bucketsByRow = new long[0];
     private boolean isFinished;
@@ -82,6 +83,11 @@ public final class BucketSplitter {
         return isFinished;
     }
 
+    /// Returns the inputs that the last call of [#splitNextRows] may have read.
+    public List<SegmentSelection> getCurrentInputs() {
+        return currentInputs;
+    }
+
     /// Does a bounded amount of work, and returns the segments that are complete. In the end, each bucket has had one.
     ///
     /// @throws MergeGrowthException if the buckets would repeat long strings many times
@@ -92,7 +98,8 @@ public final class BucketSplitter {
                 group = null;
             }
         } else if (!remainingInputs.isEmpty()) {
-            group = new Group(takeInputs());
+            currentInputs = takeInputs();
+            group = new Group(currentInputs);
         } else {
             buckets.stream().filter(bucket -> !bucket.hasSegment).forEach(bucket -> segments.add(bucket.finishEmpty()));
             isFinished = true;
