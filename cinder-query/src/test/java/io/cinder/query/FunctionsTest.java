@@ -34,6 +34,19 @@ class FunctionsTest {
             REGEXP_REPLACE('a1 b22', '([a-z])([0-9]+)', '\\\\2$\\\\1') | 1$a 22$b
             REGEXP_REPLACE('aaa', '^a', 'b') | baa
             REGEXP_REPLACE('ab😀', 'b*', '-') | -a-😀-
+            TIME_SLICE('2027-01-08 12:34:56.5', INTERVAL 15 MINUTE) | 2027-01-08 12:30:00
+            TIME_SLICE('2027-01-08 12:30:00', INTERVAL 15 MINUTE, CEIL) | 2027-01-08 12:45:00
+            TIME_SLICE('0001-01-07', INTERVAL 5 DAY, CEIL) | 0001-01-11 00:00:00
+            TIME_SLICE('2022-04-26', INTERVAL 5 YEAR, FLOOR) | 2021-01-01 00:00:00
+            TIME_SLICE('2027-01-10 23:00:00', INTERVAL 1 WEEK) | 2027-01-04 00:00:00
+            TIME_SLICE('2027-11-30', INTERVAL 2 QUARTER) | 2027-07-01 00:00:00
+            TIME_SLICE('2027-01-08 12:00:00.123456', INTERVAL 1000 MICROSECOND) | 2027-01-08 12:00:00.123
+            SHA2('abc', 224) | 23097d223405d8228642a477bda255b32aadbce4bda0b3f7e36c9da7
+            SHA2('abc', 0) | ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad
+            SHA2('abc', 100) | NULL
+            CONCAT(TO_BASE64('é!'), FROM_BASE64('w6 kh')) | w6khé!
+            FROM_BASE64('*') | NULL
+            (SELECT qualify FROM (SELECT 1 qualify) qualify WHERE qualify = 1) | 1
             YEARWEEK('2000-01-01') | 199952
             YEARWEEK('2021-01-01', 1) | 202053
             YEARWEEK('2024-12-30', 1) | 202501

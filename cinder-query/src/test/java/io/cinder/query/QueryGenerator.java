@@ -58,6 +58,14 @@ final class QueryGenerator {
             SELECT * FROM (SELECT s, k, COUNT(*) c FROM t WHERE {condition} GROUP BY ROLLUP (s, k)) x WHERE k IS NULL
             SELECT COUNT(*) FROM (SELECT k FROM t WHERE {condition} GROUP BY ROLLUP (k, s), d) x
             SELECT k, COUNT(*) FROM t WHERE id < 0 GROUP BY ROLLUP (k)
+            SELECT k, s, d, GROUPING(k, s), COUNT(*), SUM(k) FROM t WHERE {condition} GROUP BY CUBE (k, s), d
+            SELECT k, s, GROUPING(s), COUNT(DISTINCT d) FROM t WHERE {condition} GROUP BY GROUPING SETS ((k, s), s, ()) HAVING k IS NULL OR k > {small}
+            SELECT * FROM (SELECT k, s, COUNT(*) c FROM t WHERE {condition} GROUP BY GROUPING SETS ((k), (s))) x WHERE s {comparison} {text}
+            SELECT id, {column} FROM t WHERE {condition} QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY {column} {direction}, id) {comparison} {small} ORDER BY id
+            SELECT DISTINCT k, RANK() OVER (PARTITION BY s ORDER BY k) n FROM t QUALIFY n < {small} AND {condition} ORDER BY k, n
+            SELECT k, s, COUNT(*) FROM t GROUP BY k, s QUALIFY RANK() OVER (PARTITION BY k ORDER BY SUM(amount) DESC) <= 2 ORDER BY k, s
+            SELECT id FROM t QUALIFY COUNT(*) OVER (PARTITION BY k) > {small} AND k IN (SELECT k FROM u WHERE id < 20)
+            SELECT id, MD5(s), SHA1(s), SPLIT_PART(CONCAT(COALESCE(s, 'x'), 'aaab'), 'aa', id % 3 + 1), SPLIT_PART(s, 'a', -1 - id % 3), REGEXP_EXTRACT(s, '(a|b)(.)?', 2) FROM t
             SELECT t.id, u.id FROM t {join} u ON t.k = u.k AND ((t.s {comparison} {text} AND {joinFilter}) OR (t.id < 20 AND u.id {comparison} {small}))
             SELECT * FROM (SELECT id, s, wide, ROW_NUMBER() OVER (PARTITION BY {column}, {condition} ORDER BY {column} {direction}, id) n FROM t) x WHERE n {comparison} {small} ORDER BY id
             SELECT * FROM (SELECT t.id, u.s, ROW_NUMBER() OVER (ORDER BY u.s, u.id, t.id) n FROM t {join} u ON {correlation}) x WHERE n < {small} ORDER BY n

@@ -21,6 +21,9 @@ public enum Feature {
     /// `RowRemoval.storedDeletes`, `ReadDeletes`, and the higher limits of a table's deletes.
     DELETE_RANGES(FeatureLevel.LEVEL_4, "A DELETE of this size"),
 
+    /// The functions of `ChangedFunctions.needsLevel4`, in stored conditions.
+    ENCODING_FUNCTIONS(FeatureLevel.LEVEL_4, "This function in a DELETE"),
+
     /// `LabelChoice` in renames, recoveries and restores, `SUCCESSION` records, and `isExplicit` of restored copies.
     EXPLICIT_TABLE_REPLACEMENT(FeatureLevel.LEVEL_4, "REPLACE LABELS or KEEP LABELS"),
 

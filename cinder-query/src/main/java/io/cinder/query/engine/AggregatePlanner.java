@@ -62,10 +62,11 @@ final class AggregatePlanner {
     static List<PlanNode> translateGroupingSets(
             ScalarTranslator expressions, PlanNode input, Relation.Aggregate aggregate, ViewRewriter views) {
         List<Set<Integer>> sets =
-                aggregate.rollupSets().isEmpty() ? List.of(aggregate.keys().keySet()) : aggregate.rollupSets();
+                aggregate.groupingSets().isEmpty() ? List.of(aggregate.keys().keySet()) : aggregate.groupingSets();
         if (sets.size() > 1 && (long) sets.size() * input.listSteps().size() > MAX_ROLLUP_STEP_COUNT) {
             throw new CinderException(
-                    ErrorCode.LIMIT_EXCEEDED, "ROLLUP expands to more than maxStepCount=" + MAX_ROLLUP_STEP_COUNT);
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The grouping sets expand to more than maxStepCount=" + MAX_ROLLUP_STEP_COUNT);
         }
         return sets.stream()
                 .map(set -> new AggregatePlanner(expressions, aggregate, set).translateAggregate(input, views))

@@ -1,6 +1,7 @@
 package io.cinder.sql.expression;
 
 import io.cinder.core.schema.DataType;
+import java.util.Set;
 
 /// The names of functions whose results have changed between releases.
 ///
@@ -12,7 +13,17 @@ public final class ChangedFunctions {
 
     static final String CORRECTED_SUFFIX = "#2";
 
+    private static final Set<String> LEVEL_4_FUNCTIONS = Set.of(
+            "md5", "sha", "sha1", "sha2", "to_base64", "from_base64", "split_part", "regexp_extract", "time_slice");
+
     private ChangedFunctions() {}
+
+    /// Returns whether `expression` calls a function that release 0.3.0 lacks.
+    public static boolean needsLevel4(Expression expression) {
+        return expression instanceof Expression.Call call
+                && (LEVEL_4_FUNCTIONS.contains(call.function())
+                        || call.arguments().stream().anyMatch(ChangedFunctions::needsLevel4));
+    }
 
     static String getCorrectedName(String function) {
         return function + CORRECTED_SUFFIX;

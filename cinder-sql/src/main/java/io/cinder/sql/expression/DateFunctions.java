@@ -60,6 +60,8 @@ final class DateFunctions {
                 "date_trunc",
                 defineAdjustment(List.of(STRING, DATETIME), row -> getUnit(row).truncateTime(row.getDateTime(1))));
         registry.addFunction(
+                "time_slice", DATETIME, List.of(STRING, DATETIME, BIGINT, BIGINT), DateFunctions::computeTimeSlice);
+        registry.addFunction(
                 "date_format",
                 new ScalarFunction(2, 2, _ -> List.of(DATETIME, STRING), _ -> STRING, DateFormatter::new));
         registry.addCorrectedFunction(
@@ -190,6 +192,17 @@ final class DateFunctions {
                     .isPresent();
             return isDateBased && arguments.getLast().type().equals(DATE) ? DATE : DATETIME;
         });
+    }
+
+    /// The arguments are the unit, the time, the units of a slice, and 0 for its start or 1 for its end.
+    private static LocalDateTime computeTimeSlice(Arguments row) {
+        long count = row.getLong(2);
+        if (count <= 0) {
+            throw new CinderException(
+                    ErrorCode.INVALID_QUERY, "TIME_SLICE needs a positive interval, but has count=" + count);
+        }
+        DateUnit unit = getUnit(row);
+        return unit.addUnits(unit.truncateToMultiple(row.getDateTime(1), count), count * row.getLong(3));
     }
 
     private static DateUnit getUnit(Arguments row) {

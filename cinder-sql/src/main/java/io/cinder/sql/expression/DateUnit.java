@@ -26,6 +26,8 @@ public enum DateUnit {
     QUARTER(ChronoUnit.MONTHS, 3),
     YEAR(ChronoUnit.YEARS, 1);
 
+    private static final LocalDateTime SLICE_ORIGIN = LocalDateTime.of(1, 1, 1, 0, 0);
+
     private final ChronoUnit baseUnit;
     private final int baseUnitCount;
 
@@ -73,6 +75,12 @@ public enum DateUnit {
 
     LocalDateTime addUnits(LocalDateTime time, long count) {
         return time.plus(Math.multiplyExact(count, baseUnitCount), baseUnit);
+    }
+
+    /// Returns the start of the period of `count` units that contains `time`. Periods start at 0001-01-01, a Monday.
+    LocalDateTime truncateToMultiple(LocalDateTime time, long count) {
+        long unitCount = baseUnit.between(SLICE_ORIGIN, truncateTime(time)) / baseUnitCount;
+        return addUnits(SLICE_ORIGIN, Math.floorDiv(unitCount, count) * count);
     }
 
     boolean isMonthBased() {

@@ -47,6 +47,7 @@ final class FunctionLibrary {
                 (names, function) -> Arrays.stream(names.split(" ")).forEach(name -> functions.put(name, function));
         NumericFunctions.registerFunctions(registry);
         StringFunctions.registerFunctions(registry);
+        EncodingFunctions.registerFunctions(registry);
         DateFunctions.registerFunctions(registry);
         ScalarSubqueries.registerFunctions(registry);
         DoubleGuard.registerFunctions(registry);

@@ -59,7 +59,7 @@ final class RegexpMatcher implements ScalarFunction.Body {
     private Pattern pattern = Pattern.compile("");
     private long reservedBytes;
 
-    /// With three arguments it replaces all matches, and with two it tests for one.
+    /// With two arguments it tests for a match. A third is the replacement of all matches, or the group to extract.
     ///
     /// @param isCorrected whether it rewrites the patterns that RE2/J matches wrongly; see [ChangedFunctions]
     RegexpMatcher(boolean isCorrected) {
@@ -110,6 +110,15 @@ final class RegexpMatcher implements ScalarFunction.Body {
         return result.append(text, copiedEnd, text.length()).toString();
     }
 
+    private static String extractGroup(Matcher matcher, long group) {
+        if (group < 0 || group > matcher.groupCount()) {
+            throw new CinderException(
+                    ErrorCode.INVALID_QUERY,
+                    "REGEXP_EXTRACT refers to group=%d, but groupCount=%d".formatted(group, matcher.groupCount()));
+        }
+        return matcher.find() ? Strings.nullToEmpty(matcher.group((int) group)) : "";
+    }
+
     private static void appendReplacement(StringBuilder result, Matcher matcher, String replacement) {
         int offset = 0;
         while (offset < replacement.length()) {
@@ -144,7 +153,12 @@ final class RegexpMatcher implements ScalarFunction.Body {
                     maxStepCount < WorkMeter.CHECK_INTERVAL_STEPS
                             ? text
                             : new MeteredText(text, pattern.programSize(), row.work()));
-            return row.getCount() == 2 ? matcher.find() : replaceMatches(matcher, text, row.getString(2), row.work());
+            if (row.getCount() == 2) {
+                return matcher.find();
+            }
+            return row.values()[2] instanceof Long group
+                    ? extractGroup(matcher, group)
+                    : replaceMatches(matcher, text, row.getString(2), row.work());
         } catch (PatternSyntaxException failure) {
             throw new CinderException(
                     ErrorCode.INVALID_QUERY,

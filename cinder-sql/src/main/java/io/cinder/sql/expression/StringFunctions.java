@@ -54,6 +54,11 @@ final class StringFunctions {
         });
         registry.addFunction(
                 "substring_index", STRING, List.of(STRING, STRING, BIGINT), StringFunctions::computeSubstringIndex);
+        registry.addFunction("split_part", STRING, List.of(STRING, STRING, BIGINT), StringFunctions::selectField);
+        registry.addFunction(
+                "regexp_extract",
+                new ScalarFunction(
+                        3, 3, _ -> List.of(STRING, STRING, BIGINT), _ -> STRING, () -> new RegexpMatcher(true)));
         registry.addFunction("replace", STRING, List.of(STRING, STRING, STRING), StringFunctions::replaceText);
         registry.addFunction(
                 "instr",
@@ -164,6 +169,39 @@ final class StringFunctions {
         return count > 0
                 ? getLeadingFields(row.getString(0), delimiter, count, row.work())
                 : getTrailingFields(row.getString(0), delimiter, LongMath.saturatedSubtract(0, count), row.work());
+    }
+
+    /// Counts from 1, or back from -1. An absent field is empty.
+    private static String selectField(Arguments row) {
+        String text = row.getString(0);
+        String delimiter = row.getString(1);
+        if (delimiter.isEmpty() || row.getLong(2) == 0) {
+            throw new CinderException(
+                    ErrorCode.INVALID_QUERY, "SPLIT_PART needs a delimiter, and a field number other than 0");
+        }
+        long number = row.getLong(2);
+        if (number < 0) {
+            // Overlapping delimiters must split the text at the same offsets in both directions.
+            for (int start = 0; start >= 0; start = findNextField(text, delimiter, start, row.work())) {
+                number++;
+            }
+            number++;
+        }
+        int start = number > 0 ? 0 : -1;
+        for (long index = 1; index < number && start >= 0; index++) {
+            start = findNextField(text, delimiter, start, row.work());
+        }
+        if (start < 0) {
+            return "";
+        }
+        int end = TextSearch.findFirst(text, delimiter, start, row.work());
+        return text.substring(start, end < 0 ? text.length() : end);
+    }
+
+    /// Returns the offset after the next delimiter, or -1.
+    private static int findNextField(String text, String delimiter, int startOffset, WorkMeter work) {
+        int offset = TextSearch.findFirst(text, delimiter, startOffset, work);
+        return offset < 0 ? -1 : offset + delimiter.length();
     }
 
     private static String getLeadingFields(String text, String delimiter, long fieldCount, WorkMeter work) {

@@ -62,6 +62,7 @@ record CallParser(TokenCursor tokens, ParseContext context, ScalarParser scalars
             case "timestampadd", "timestampdiff" -> parseSeparatedArguments(name, parseUnitArgument(), ",");
             case "date_add", "adddate" -> parseDateAddition(1);
             case "date_sub", "subdate" -> parseDateAddition(-1);
+            case "time_slice" -> parseTimeSlice();
             case "group_concat" -> GroupConcatSyntax.parseArguments(tokens, context, scalars, parseQuantifier());
             default ->
                 tokens.accept("*")
@@ -95,6 +96,21 @@ record CallParser(TokenCursor tokens, ParseContext context, ScalarParser scalars
                 ? Interval.parse(tokens, scalars)
                 : new Interval(scalars.parseExpression(), DateUnit.DAY);
         return interval.addTo(time, sign, context);
+    }
+
+    /// Parses `time, INTERVAL count unit [, {FLOOR | CEIL}]`.
+    private SqlNode parseTimeSlice() {
+        SqlNode time = scalars.parseExpression();
+        tokens.expect(",");
+        Interval interval = Interval.parse(tokens, scalars);
+        boolean isEnd = tokens.isAt(", CEIL");
+        tokens.accept(", FLOOR", ", CEIL");
+        return createCall(
+                "time_slice",
+                context.addConstant(Constant.of(interval.unit().name())),
+                time,
+                interval.count(),
+                context.addConstant(Constant.of(isEnd ? 1L : 0L)));
     }
 
     /// Each field is also the name of a function.

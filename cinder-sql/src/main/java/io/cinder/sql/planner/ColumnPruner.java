@@ -89,7 +89,7 @@ final class ColumnPruner {
         var pruned = new Relation.Aggregate(
                 aggregate.input(),
                 aggregate.keys(),
-                aggregate.rollupSets(),
+                aggregate.groupingSets(),
                 retainColumns(aggregate.calls(), neededIds));
         if (pruned.getExpressions().isEmpty()) {
             return new Relation.SingleRow();
@@ -97,7 +97,7 @@ final class ColumnPruner {
         Relation result = pruned.withInputs(
                 List.of(pruneOperator(pruned.input(), Scalar.findColumnIds(pruned.getExpressions()))));
         // `GROUPING` could not tell two keys with the same literal apart.
-        return aggregate.rollupSets().isEmpty() ? inlineParameters(result) : result;
+        return aggregate.groupingSets().isEmpty() ? inlineParameters(result) : result;
     }
 
     /// Replaces the input columns that are literals, because some arguments, such as the offset of `LAG`, must be

@@ -63,8 +63,10 @@ final class DomainDecorrelator {
                     case Relation.SetOperation operation -> addDomainToSetOperation(operation);
                     case Relation.Shared shared -> addDomainToShared(shared);
                     case Aggregate aggregate
-                    when !aggregate.rollupSets().isEmpty() ->
-                        throw new CinderException(ErrorCode.UNSUPPORTED, "A correlated subquery cannot have ROLLUP");
+                    when !aggregate.groupingSets().isEmpty() ->
+                        throw new CinderException(
+                                ErrorCode.UNSUPPORTED,
+                                "A correlated subquery cannot have ROLLUP, CUBE or GROUPING SETS");
                     case Aggregate aggregate when aggregate.keys().isEmpty() -> addEmptyGroups(aggregate);
                     default -> addDomainToInput(local);
                 });

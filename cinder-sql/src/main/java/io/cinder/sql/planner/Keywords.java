@@ -16,6 +16,11 @@ public final class Keywords {
                             + "UNBOUNDED UNION USING WHEN WHERE WINDOW WITH")
                     .split(" "));
 
+    private static final Set<String> WORDS_AFTER_ALIAS = Set.of(
+            ("CROSS EXCEPT FROM FULL GROUP HAVING INNER INTERSECT JOIN LEFT LIMIT NATURAL OFFSET ON ORDER QUALIFY RIGHT "
+                            + "UNION USING WHERE WINDOW")
+                    .split(" "));
+
     private Keywords() {}
 
     public static List<String> listReservedWords() {
@@ -47,10 +52,24 @@ public final class Keywords {
     /// Parses `[[AS] alias]`. A string after a word or a string is no alias, because it would hide a mistake.
     static Optional<String> parseAlias(TokenCursor tokens) {
         boolean hasAlias = tokens.accept("AS")
-                || isAtName(tokens)
+                || (isAtName(tokens) && !isAtQualify(tokens))
                 || (tokens.peekToken().kind() == Token.Kind.STRING
                         && tokens.peekToken(-1).matches(")"));
         return hasAlias ? Optional.of(tokens.parseIdentifierOrString()) : Optional.empty();
+    }
+
+    /// The word is not reserved, so it starts a clause only if a condition follows it.
+    private static boolean isAtQualify(TokenCursor tokens) {
+        if (!tokens.isAt("QUALIFY")) {
+            return false;
+        }
+        Token next = tokens.peekToken(1);
+        return switch (next.kind()) {
+            case END -> false;
+            case SYMBOL -> next.matches("(") || next.matches("?");
+            case WORD -> !WORDS_AFTER_ALIAS.contains(next.text().toUpperCase(Locale.ROOT));
+            default -> true;
+        };
     }
 
     /// Returns the next token in upper case if it is an unquoted word or a symbol, and otherwise an empty string.

@@ -37,7 +37,7 @@ final class Nullability {
             case Relation.Project project -> addNonNullColumns(project.outputs(), inputs.getFirst(), columnIds);
             case Relation.Aggregate aggregate -> {
                 addNonNullColumns(aggregate.keys(), inputs.getFirst(), columnIds);
-                aggregate.rollupSets().forEach(columnIds::retainAll);
+                aggregate.groupingSets().forEach(columnIds::retainAll);
                 addNonNullColumns(aggregate.calls(), inputs.getFirst(), columnIds);
             }
             case Relation.Window window -> {

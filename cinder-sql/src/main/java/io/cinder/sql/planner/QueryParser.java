@@ -35,7 +35,8 @@ import org.apache.calcite.sql.validate.SqlValidatorUtil;
 ///     query   := [WITH name [(column, ...)] AS (query), ...] operand [{UNION | INTERSECT | EXCEPT} [ALL] operand ...]
 ///                [ORDER BY key, ...] [LIMIT [offset,] count] [OFFSET offset]
 ///     operand := (query) | SELECT [DISTINCT] item, ... [FROM tables] [WHERE condition]
-///                [GROUP BY [ROLLUP (key, ...),] key, ...] [HAVING condition] [WINDOW name AS (window), ...]
+///                [GROUP BY [{ROLLUP | CUBE | GROUPING SETS} (key, ...),] key, ...] [HAVING condition]
+///                [WINDOW name AS (window), ...] [QUALIFY condition]
 public final class QueryParser {
     private final TokenCursor tokens;
     private final ParseContext context;
@@ -224,6 +225,9 @@ public final class QueryParser {
         if (tokens.accept("WINDOW")) {
             select.getWindowList().addAll(tokens.parseList(new WindowParser(tokens, scalars)::parseDeclaration));
         }
+        if (tokens.accept("QUALIFY")) {
+            select.setQualify(scalars.parseExpression());
+        }
         return select;
     }
 
@@ -267,11 +271,20 @@ public final class QueryParser {
     }
 
     private SqlNode parseGroupKey() {
-        tokens.refuse("use ROLLUP or UNION ALL", "CUBE (", "GROUPING SETS");
-        if (tokens.peekToken(-1).matches("BY") && tokens.isAt("ROLLUP (")) {
-            tokens.expect("ROLLUP");
-            return SqlStdOperatorTable.ROLLUP.createCall(POSITION, tokens.parseParenthesizedList(this::parseKey));
+        if (!tokens.peekToken(-1).matches("BY")) {
+            tokens.refuse("it must be the first element of GROUP BY", "ROLLUP (", "CUBE (", "GROUPING SETS");
+        } else if (tokens.isAt("ROLLUP (") || tokens.isAt("CUBE (")) {
+            SqlOperator operator =
+                    tokens.takeToken().matches("CUBE") ? SqlStdOperatorTable.CUBE : SqlStdOperatorTable.ROLLUP;
+            return operator.createCall(POSITION, tokens.parseParenthesizedList(this::parseKey));
+        } else if (tokens.accept("GROUPING SETS")) {
+            return SqlStdOperatorTable.GROUPING_SETS.createCall(
+                    POSITION, tokens.parseParenthesizedList(this::parseKeyOrEmptySet));
         }
+        return parseKeyOrEmptySet();
+    }
+
+    private SqlNode parseKeyOrEmptySet() {
         return tokens.accept("( )") ? createList(List.of()) : parseKey();
     }
 

@@ -50,12 +50,12 @@ public sealed interface Relation {
 
     /// Returns the keys, then the calls. Without keys it returns exactly one row.
     ///
-    /// @param rollupSets the IDs of the keys of each level of a `ROLLUP`; empty for a plain grouping
+    /// @param groupingSets the IDs of the keys of each set; empty for a plain grouping
     /// @param calls each is a [Scalar.AggregateCall]
     record Aggregate(
             Relation input,
             SequencedMap<Integer, Scalar> keys,
-            List<Set<Integer>> rollupSets,
+            List<Set<Integer>> groupingSets,
             SequencedMap<Integer, Scalar> calls)
             implements Relation {
 
@@ -65,7 +65,7 @@ public sealed interface Relation {
 
         /// Returns whether each result row is a group of input rows that all have its keys.
         boolean hasPlainGroups() {
-            return !keys.isEmpty() && rollupSets.isEmpty();
+            return !keys.isEmpty() && groupingSets.isEmpty();
         }
     }
 
@@ -185,7 +185,7 @@ public sealed interface Relation {
                 new Aggregate(
                         inputs.getFirst(),
                         mapValues(step.keys(), mapping),
-                        step.rollupSets(),
+                        step.groupingSets(),
                         mapValues(step.calls(), mapping));
             case Window window -> new Window(inputs.getFirst(), mapValues(window.calls(), mapping));
             case Sort sort ->

@@ -3,8 +3,6 @@ package io.cinder.sql.planner;
 import static io.cinder.sql.planner.PlanContext.createError;
 
 import com.google.common.collect.Lists;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
 import io.cinder.sql.planner.BoundQuery.Field;
 import io.cinder.sql.planner.BoundQuery.Item;
 import io.cinder.sql.planner.FromBinder.Source;
@@ -90,8 +88,12 @@ final class SelectBinder {
         if (select.isDistinct()) {
             items.forEach(item -> distinct.addKey(item.value()));
         }
-        List<Set<Integer>> rollupSets = bindGroupKeys();
+        List<Set<Integer>> groupingSets = bindGroupKeys();
         Scalar having = bindHaving();
+        SqlNode qualify = select.getQualify();
+        Scalar windowFilter = qualify == null
+                ? Scalar.Literal.TRUE
+                : new ScalarBinder(context, createAliasScope()).bindExpression(qualify);
         boolean isAggregated = select.getGroup() != null
                 || select.getHaving() != null
                 || !calls.getAggregates().isEmpty();
@@ -99,9 +101,9 @@ final class SelectBinder {
                 .map(key -> ScalarBinder.bindSortKey(key, value -> bindOrderValue(value, isAggregated)))
                 .toList();
         if (isAggregated) {
-            var groups = new SubqueryPlanner(context, addAggregate(rows, rollupSets));
+            var groups = new SubqueryPlanner(context, addAggregate(rows, groupingSets));
             groups.addFilter(grouping.groupExpression(having, inputFields));
-            return bindOutput(groups, value -> grouping.groupExpression(value, inputFields), order);
+            return bindOutput(groups, value -> grouping.groupExpression(value, inputFields), windowFilter, order);
         }
         if (!calls.getAggregates().isEmpty()) {
             throw createError("An aggregate is not allowed in the ORDER BY of a query that does not aggregate");
@@ -111,7 +113,10 @@ final class SelectBinder {
         }
         // As in MySQL, a query that only filters and projects an ordered one keeps its order.
         return bindOutput(
-                rows, UnaryOperator.identity(), order.isEmpty() && !select.isDistinct() ? source.order() : order);
+                rows,
+                UnaryOperator.identity(),
+                windowFilter,
+                order.isEmpty() && !select.isDistinct() ? source.order() : order);
     }
 
     private void bindItems() {
@@ -140,33 +145,21 @@ final class SelectBinder {
         return uniqueName;
     }
 
-    /// Returns the keys of each level of a `ROLLUP`, or no sets without one.
+    /// Returns the keys of each grouping set, or no sets for a plain `GROUP BY`.
     private List<Set<Integer>> bindGroupKeys() {
         SqlNodeList group = select.getGroup();
-        List<List<Integer>> rollupKeys = new ArrayList<>();
+        SqlKind setKind = null;
+        List<List<Integer>> elements = new ArrayList<>();
         Set<Integer> plainKeys = new HashSet<>();
         for (SqlNode key : group == null ? List.<SqlNode>of() : group) {
-            if (key instanceof SqlCall rollup && rollup.getKind() == SqlKind.ROLLUP) {
-                rollup.getOperandList().forEach(level -> rollupKeys.add(addGroupKeys(level)));
+            if (key instanceof SqlCall sets && sets.isA(GroupingSets.KINDS)) {
+                setKind = sets.getKind();
+                sets.getOperandList().forEach(element -> elements.add(addGroupKeys(element)));
             } else {
                 plainKeys.addAll(addGroupKeys(key));
             }
         }
-        if (rollupKeys.isEmpty()) {
-            return List.of();
-        }
-        Set<Integer> levelKeys = new HashSet<>(plainKeys);
-        List<Set<Integer>> sets = Lists.newArrayList(List.of(Set.copyOf(levelKeys)));
-        long keyCount = 0;
-        for (List<Integer> keys : rollupKeys) {
-            if (!levelKeys.addAll(keys)) {
-                throw new CinderException(ErrorCode.UNSUPPORTED, "A GROUP BY with ROLLUP cannot repeat a key");
-            }
-            keyCount += levelKeys.size();
-            context.checkNodeCount(keyCount);
-            sets.addFirst(Set.copyOf(levelKeys));
-        }
-        return sets;
+        return setKind == null ? List.of() : GroupingSets.expandSets(setKind, elements, plainKeys, context);
     }
 
     /// Returns the column IDs of one key, or of the keys in parentheses.
@@ -233,7 +226,7 @@ final class SelectBinder {
         return items.get((int) ordinal - 1).value();
     }
 
-    private Relation addAggregate(SubqueryPlanner rows, List<Set<Integer>> rollupSets) {
+    private Relation addAggregate(SubqueryPlanner rows, List<Set<Integer>> groupingSets) {
         for (Scalar call : calls.getAggregates().values()) {
             if (call instanceof AggregateCall aggregate
                     && aggregate.function().equals("grouping")
@@ -243,17 +236,21 @@ final class SelectBinder {
         }
         SequencedMap<Integer, Scalar> keys = Relation.mapValues(grouping.getKeys(), rows::replaceSubqueries);
         SequencedMap<Integer, Scalar> aggregates = Relation.mapValues(calls.getAggregates(), rows::replaceSubqueries);
-        return context.checkSize(new Relation.Aggregate(rows.getRelation(), keys, rollupSets, aggregates));
+        return context.checkSize(new Relation.Aggregate(rows.getRelation(), keys, groupingSets, aggregates));
     }
 
-    /// Adds the window functions, the select list and `DISTINCT`.
+    /// Adds the window functions, `QUALIFY`, the select list and `DISTINCT`.
     ///
     /// @param mapping turns an expression over the tables into one over `rows`
-    private BoundQuery bindOutput(SubqueryPlanner rows, UnaryOperator<Scalar> mapping, List<SortKey> order) {
+    private BoundQuery bindOutput(
+            SubqueryPlanner rows, UnaryOperator<Scalar> mapping, Scalar windowFilter, List<SortKey> order) {
         UnaryOperator<Scalar> planValue = value -> rows.replaceSubqueries(mapping.apply(value));
         SequencedMap<Integer, Scalar> windows = Relation.mapValues(calls.getWindows(), planValue);
         if (!windows.isEmpty()) {
             rows.addOperator(input -> new Relation.Window(input, windows));
+        }
+        if (select.getQualify() != null) {
+            rows.addFilter(mapping.apply(windowFilter));
         }
         if (!select.isDistinct()) {
             return projectItems(rows, planValue, order);
