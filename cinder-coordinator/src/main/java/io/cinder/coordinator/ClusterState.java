@@ -58,6 +58,8 @@ import io.cinder.coordinator.upgrade.FeatureLevelCommands;
 import io.cinder.coordinator.user.JobAuthorizer;
 import io.cinder.coordinator.user.UserRegistry;
 import io.cinder.coordinator.view.MaterializedViewCommands;
+import io.cinder.coordinator.view.ViewFlushPlanner;
+import io.cinder.coordinator.view.ViewGenerations;
 import io.cinder.coordinator.view.ViewPartitions;
 import io.cinder.coordinator.view.ViewRepairPlanner;
 import io.cinder.protocol.correction.EraseLoadErrors;
@@ -88,7 +90,8 @@ record ClusterState(
         BackupCommands backups,
         VersionHistory versionHistory,
         RowRemovals removals,
-        RewriteCommands rewrites) {
+        RewriteCommands rewrites,
+        ViewGenerations viewGenerations) {
 
     static ClusterState loadState(KeyValueStore keyValueStore, CoordinatorConfig config) {
         var processor = new CommandProcessor(keyValueStore);
@@ -109,6 +112,7 @@ record ClusterState(
         var history = new TransactionHistory(store, handlers, transactions, labels);
         var allocator = new PartitionAllocator(store, nodes, tablets, feed);
         var viewPartitions = new ViewPartitions(store, catalog, tablets, recycleBin, allocator, removals);
+        var viewGenerations = new ViewGenerations(store, tablets, viewPartitions);
         var reaper = new TransactionReaper(nodes, transactions);
         var conflicts = new TwoPhaseConflicts(transactions, tablets);
         var tabletRemover = new TabletRemover(handlers, tablets, feed);
@@ -124,7 +128,7 @@ record ClusterState(
                 new QuorumCheck(nodes, tablets),
                 bindingRecords,
                 overwrites,
-                viewPartitions);
+                viewGenerations);
         committer.addCondition(new LayoutCondition(catalog, tablets));
         committer.addCondition(new TableNameCondition(catalog));
         committer.addCondition(overwrites);
@@ -136,7 +140,7 @@ record ClusterState(
         new AuditLog(store, nodes).registerHandlers(handlers);
         new CatalogCommands(catalog, tablets, recycleBin, allocator, conflicts, successions).registerHandlers(handlers);
         new ViewCommands(catalog).registerHandlers(handlers);
-        new MaterializedViewCommands(catalog, tablets, transactions, committer, viewPartitions)
+        new MaterializedViewCommands(catalog, tablets, transactions, committer, viewPartitions, viewGenerations)
                 .registerHandlers(handlers);
         var transactionCommands =
                 new TransactionCommands(nodes, catalog, allocator, labels, transactions, overwrites, tablets);
@@ -208,6 +212,7 @@ record ClusterState(
         handlers.addLeaderTask(
                 term -> new ViewRepairPlanner(term, store, nodes, catalog, tablets, removals, viewPartitions));
         handlers.addLeaderTask(term -> new LabelSweeper(labels, catalog, term));
+        handlers.addLeaderTask(term -> new ViewFlushPlanner(term, nodes, viewGenerations));
         handlers.addLeaderTask(_ -> nowMillis -> tabletRemover.planRemovals(
                 nowMillis - config.tabletRemovalDelay().toMillis()));
         handlers.addLeaderTask(_ -> LeaderTask.ofPages(nowMillis ->
@@ -234,6 +239,7 @@ record ClusterState(
                 backups,
                 versionHistory,
                 removals,
-                rewrites);
+                rewrites,
+                viewGenerations);
     }
 }

@@ -33,6 +33,7 @@ import io.cinder.protocol.routine.PollRoutineTasks;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transaction.PushBatch;
 import io.cinder.protocol.transaction.ReserveTransaction;
+import io.cinder.protocol.view.ReadViewCommits;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -112,6 +113,13 @@ public final class Coordinator {
         rpc.registerHandler(PollPublishes.class, request -> {
             checkCluster(request.clusterId());
             return polls.pollEvents(request);
+        });
+        rpc.registerHandler(ReadViewCommits.class, request -> {
+            checkCluster(request.clusterId());
+            if (state == null) {
+                throw new CinderException(ErrorCode.NOT_LEADER, "This coordinator is rebuilding its state");
+            }
+            return CompletableFuture.completedFuture(state.viewGenerations().readCommits(request));
         });
         rpc.registerHandler(
                 ReserveTransaction.class, request -> getLeaderTerm().getPushes().answerReservation(request));

@@ -47,9 +47,11 @@ import io.cinder.storage.staging.StagingStore;
 import io.cinder.storage.store.SegmentStore;
 import io.cinder.storage.store.StorageDevice;
 import io.cinder.storage.store.StorageDisk;
+import io.cinder.storage.view.ViewBuffers;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -124,7 +126,8 @@ public final class StorageService {
                 verifier,
                 context.incarnation().nodeId(),
                 new ReadCatchUp(replicas, subscriber, repairs),
-                keyTablets::wrapSnapshot);
+                keyTablets::wrapSnapshot,
+                createViewBuffers(registry));
         metrics = new StorageMetrics(segments, replicas, pending, compactor, keyTablets, repairs, registry);
         runStore = new RunStore(context, segments, replicas);
         partAssembler =
@@ -202,6 +205,21 @@ public final class StorageService {
 
     public void addHeartbeatListener(Consumer<Heartbeat.Response> listener) {
         heartbeatListeners.add(listener);
+    }
+
+    private ViewBuffers createViewBuffers(PrometheusRegistry registry) {
+        var buffers = new ViewBuffers(
+                context,
+                tabletId -> Optional.ofNullable(replicas.findReplica(tabletId))
+                        .flatMap(replica -> Optional.ofNullable(replicas.findSchema(replica))
+                                .map(schema -> new ViewBuffers.Assignment(schema, replica.getPeerNodeIds()))),
+                registry);
+        replicas.addListener(replica -> {
+            if (replica.isRemoved()) {
+                buffers.removeTablet(replica.getTabletId());
+            }
+        });
+        return buffers;
     }
 
     private void registerLoadHandlers() {

@@ -53,6 +53,7 @@ record ViewWorkload(VerifyContext context) implements Workload {
             case 0 ->
                 "DELETE FROM viewed WHERE id < %d AND store = %d".formatted(stepNumber, random.nextInt(STORE_COUNT));
             case 1 -> "REVERT LOAD WHERE LABEL = 'viewed_%d'".formatted(stepNumber - random.nextInt(1, 10));
+            case 2 -> "FLUSH MATERIALIZED VIEW totals";
             default ->
                 IntStream.range(0, random.nextInt(1, 10))
                         .mapToObj(_ ->

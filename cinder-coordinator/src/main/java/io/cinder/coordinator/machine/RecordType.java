@@ -28,6 +28,7 @@ public enum RecordType {
     LAST_EXPIRED_CHANGE(33, KeyValueStore.Keyspace.STATE),
     VIEW(40, KeyValueStore.Keyspace.STATE),
     VIEW_COVERAGE(45, KeyValueStore.Keyspace.STATE),
+    VIEW_GENERATIONS(46, KeyValueStore.Keyspace.STATE),
     FILE_LOAD(50, KeyValueStore.Keyspace.STATE),
     FILE_LOAD_SPLIT(51, KeyValueStore.Keyspace.STATE),
     FILE_LOAD_STATUS(52, KeyValueStore.Keyspace.STATE),

@@ -6,12 +6,10 @@ import io.cinder.coordinator.placement.TabletPlacement;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.TabletManifest;
-import io.cinder.protocol.transaction.ViewDeltas;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /// Decides whether a load is durable: on a majority of each tablet's current replicas, in their current incarnations.
 ///
@@ -27,24 +25,8 @@ public final class QuorumCheck {
 
     /// Every tablet of `commit` must exist.
     boolean hasQuorum(CommitTransaction commit) {
-        return hasQuorum(commit.listManifests(), commit.acknowledgements());
-    }
-
-    /// Returns the deltas of `commit`, or null if it has none or they are not durable.
-    @Nullable
-    ViewDeltas findDurableDeltas(CommitTransaction commit) {
-        ViewDeltas deltas = commit.viewDeltas();
-        return deltas != null
-                        && deltas.tablets().stream()
-                                .allMatch(manifest ->
-                                        tablets.findTablet(manifest.tabletId()).isPresent())
-                        && hasQuorum(deltas.tablets(), deltas.acknowledgements())
-                ? deltas
-                : null;
-    }
-
-    private boolean hasQuorum(
-            List<TabletManifest> manifests, List<CommitTransaction.Acknowledgement> acknowledgements) {
+        List<TabletManifest> manifests = commit.listManifests();
+        List<CommitTransaction.Acknowledgement> acknowledgements = commit.acknowledgements();
         Map<NodeId, BitSet> tabletIndexesByNode = HashMap.newHashMap(acknowledgements.size());
         for (CommitTransaction.Acknowledgement acknowledgement : acknowledgements) {
             if (nodes.isCurrent(acknowledgement.node())) {

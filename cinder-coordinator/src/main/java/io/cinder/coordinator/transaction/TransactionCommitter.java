@@ -121,8 +121,9 @@ public final class TransactionCommitter {
     }
 
     private void applyCommit(OpenTransaction transaction, CommitTransaction commit) {
-        bindingRecords.publishCommit(
-                transaction.id(), views.addDeltas(commit.listManifests(), quorumCheck.findDurableDeltas(commit)));
+        List<TabletManifest> manifests = commit.listManifests();
+        views.recordCommit(transaction.id(), manifests, commit.viewDeltas());
+        bindingRecords.publishCommit(transaction.id(), manifests);
         // Precedes the label, which would otherwise report its own rows as removed.
         overwrites.replacePartitions(transaction);
         Label label = commit.label();

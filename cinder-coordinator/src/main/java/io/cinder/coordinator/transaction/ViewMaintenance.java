@@ -1,5 +1,6 @@
 package io.cinder.coordinator.transaction;
 
+import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.transaction.ViewDeltas;
 import java.util.List;
@@ -9,8 +10,5 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface ViewMaintenance {
     /// Runs within a commit, before the versions of `manifests` are assigned.
-    ///
-    /// @param deltas null if the commit has none on a majority of each of their tablets
-    /// @return `manifests`, and those of `deltas` that the commit publishes too
-    List<TabletManifest> addDeltas(List<TabletManifest> manifests, @Nullable ViewDeltas deltas);
+    void recordCommit(TransactionId transactionId, List<TabletManifest> manifests, @Nullable ViewDeltas deltas);
 }

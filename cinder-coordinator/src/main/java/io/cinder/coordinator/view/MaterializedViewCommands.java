@@ -21,20 +21,26 @@ import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.ViewCoverage;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.view.CloseViewGeneration;
+import io.cinder.protocol.view.CommitViewFlush;
 import io.cinder.protocol.view.CommitViewRepair;
 import io.cinder.protocol.view.CreateMaterializedView;
 import io.cinder.protocol.view.DropMaterializedView;
+import io.cinder.protocol.view.ReadViewCommits;
+import io.cinder.protocol.view.ViewFlush;
 import io.cinder.protocol.view.ViewRepair;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/// Applies the commands that create, repair and drop materialized views. Confined to the event loop.
+/// Applies the commands that create, flush, repair and drop materialized views. Confined to the event loop.
 public record MaterializedViewCommands(
         CatalogState catalog,
         TabletDirectory tablets,
         OpenTransactions transactions,
         TransactionCommitter committer,
-        ViewPartitions partitions) {
+        ViewPartitions partitions,
+        ViewGenerations generations) {
     /// Every load computes and sends the deltas of each.
     private static final int MAX_VIEWS_PER_TABLE = 8;
 
@@ -49,7 +55,20 @@ public record MaterializedViewCommands(
     @TypeId(1255)
     record RebuildViewPartition(ViewRepair repair) implements Command<Empty> {}
 
+    /// Turns a lost generation into gaps.
+    @TypeId(1559)
+    record DiscardViewGeneration(ViewFlush flush) implements Command<Empty> {}
+
     public void registerHandlers(HandlerRegistry handlers) {
+        handlers.addRead(ReadViewCommits.FromLeader.class, read -> generations.readCommits(read.request()));
+        handlers.addCommand(CloseViewGeneration.class, command -> {
+            generations.closeGeneration(command);
+            return Empty.INSTANCE;
+        });
+        handlers.addCommand(CommitViewFlush.class, this::commitFlush);
+        handlers.addInternalCommand(
+                DiscardViewGeneration.class,
+                command -> generations.findClosedGeneration(command.flush()).ifPresent(generations::discardGeneration));
         handlers.addDdlCommand(CreateMaterializedView.class, this::createView);
         handlers.addDdlCommand(DropMaterializedView.class, this::dropView);
         handlers.addCommand(CommitViewRepair.class, this::commitRepair);
@@ -139,27 +158,41 @@ public record MaterializedViewCommands(
         partitions.tryCreatePartition(partition.getTable(), base);
     }
 
+    private CommitTransaction.Response commitFlush(CommitViewFlush command) {
+        return commitIfValid(
+                command.commit(), generations.findClosedGeneration(command.flush()), generations::endGeneration);
+    }
+
     private CommitTransaction.Response commitRepair(CommitViewRepair command) {
         ViewRepair repair = command.repair();
-        Optional<OpenTransaction> open =
-                transactions.findTransaction(command.commit().transactionId());
         Optional<PartitionState> valid = partitions
                 .findPartition(repair)
                 .filter(partition -> repair.isValid(ViewPartitions.getCoverage(partition)));
-        if (valid.isEmpty()) {
-            open.ifPresent(
-                    transaction -> transactions.abortTransaction(transaction, "The view changed during its repair"));
-        }
-        CommitTransaction.Response response = committer.commitTransaction(command.commit());
-        if (open.isPresent() && response instanceof CommitTransaction.Committed) {
-            ViewCoverage coverage = ViewPartitions.getCoverage(valid.orElseThrow());
+        return commitIfValid(command.commit(), valid, partition -> {
+            ViewCoverage coverage = ViewPartitions.getCoverage(partition);
+            boolean subtractsRows =
+                    repair.appliesRemovals() && !command.commit().tablets().isEmpty();
+            if (subtractsRows) {
+                generations.recordSubtraction(partition);
+            }
             partitions.updateCoverage(
-                    valid.orElseThrow(),
+                    partition,
                     repair.appliesRemovals()
-                            ? coverage.applyRemovals(
-                                    repair.throughRemovalNumber(),
-                                    !command.commit().tablets().isEmpty())
+                            ? coverage.applyRemovals(repair.throughRemovalNumber(), subtractsRows)
                             : coverage.fillGaps(repair.versions()));
+        });
+    }
+
+    /// Aborts the transaction if `target` is empty. `onCommit` runs only for the first copy of a commit.
+    private <T> CommitTransaction.Response commitIfValid(
+            CommitTransaction commit, Optional<T> target, Consumer<T> onCommit) {
+        Optional<OpenTransaction> open = transactions.findTransaction(commit.transactionId());
+        if (target.isEmpty()) {
+            open.ifPresent(transaction -> transactions.abortTransaction(transaction, "The view has changed meanwhile"));
+        }
+        CommitTransaction.Response response = committer.commitTransaction(commit);
+        if (open.isPresent() && response instanceof CommitTransaction.Committed) {
+            onCommit.accept(target.orElseThrow());
         }
         return response;
     }

@@ -2,20 +2,16 @@ package io.cinder.coordinator.view;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.MultimapBuilder;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.RecycleBin;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
-import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.coordinator.replication.PartitionAllocator;
-import io.cinder.coordinator.transaction.ViewMaintenance;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TableId;
@@ -23,26 +19,20 @@ import io.cinder.core.id.TabletId;
 import io.cinder.protocol.ddl.DropCause;
 import io.cinder.protocol.metadata.TabletVersionRanges;
 import io.cinder.protocol.metadata.ViewCoverage;
-import io.cinder.protocol.transaction.TabletManifest;
-import io.cinder.protocol.transaction.ViewDeltas;
 import io.cinder.protocol.view.ViewRepair;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /// The partitions of materialized views, whose [ViewCoverage] only this class changes. Confined to the event loop.
 ///
 /// A view partition exists only while its base partition is in the base table. Queries read a base partition without
 /// one, so dropping a view partition is always correct, and the [ViewRepairPlanner] then builds it again.
-public final class ViewPartitions implements ViewMaintenance {
+public final class ViewPartitions {
     private record Stored(TableId viewId, long partitionKey, ViewCoverage coverage) {}
 
     private final CatalogState catalog;
@@ -90,40 +80,6 @@ public final class ViewPartitions implements ViewMaintenance {
         return requireNonNull(partition.getViewCoverage());
     }
 
-    /// The versions of `manifests` become gaps of each view partition for which `deltas` has no valid rows.
-    @Override
-    public List<TabletManifest> addDeltas(List<TabletManifest> manifests, @Nullable ViewDeltas deltas) {
-        ListMultimap<PartitionState, TabletVersionRanges> addedVersions =
-                MultimapBuilder.linkedHashKeys().arrayListValues().build();
-        for (TabletManifest manifest : manifests) {
-            TabletState tablet = tablets.findTablet(manifest.tabletId()).orElseThrow();
-            if (!tablet.getTableDescriptor().materializedViews().isEmpty()) {
-                long version = tablet.getVersion() + 1;
-                addedVersions.put(
-                        tablet.getPartition(),
-                        TabletVersionRanges.ofRange(
-                                tablet.getId(), version, Math.max(version, manifest.restoredVersion())));
-            }
-        }
-        Set<PartitionState> coveringPartitions = new HashSet<>();
-        for (PartitionState base : addedVersions.keySet()) {
-            for (PartitionState partition : listViewPartitions(base)) {
-                if (deltas != null && deltas.partitionIds().contains(partition.getId())) {
-                    coveringPartitions.add(partition);
-                } else {
-                    updateCoverage(partition, getCoverage(partition).addGaps(addedVersions.get(base)));
-                }
-            }
-        }
-        if (deltas == null) {
-            return manifests;
-        }
-        Stream<TabletManifest> accepted = deltas.tablets().stream()
-                .filter(manifest -> coveringPartitions.contains(
-                        tablets.findTablet(manifest.tabletId()).orElseThrow().getPartition()));
-        return Stream.concat(manifests.stream(), accepted).toList();
-    }
-
     /// Drops all partitions of the views of `table`.
     public void dropPartitions(TableState table) {
         listViews(table).forEach(view -> view.copyPartitions().forEach(this::dropPartition));
@@ -161,8 +117,7 @@ public final class ViewPartitions implements ViewMaintenance {
             updateCoverage(
                     // A load sends one request to each node, for all views together.
                     allocator.createColocatedPartition(view, base.getKey(), listViewPartitions(base)),
-                    new ViewCoverage(base.getId(), List.of(), removalNumber, removalNumber, 0, false)
-                            .addGaps(listVersions(base)));
+                    ViewCoverage.createEmpty(base.getId(), removalNumber).addGaps(listVersions(base)));
         }
     }
 
@@ -193,7 +148,7 @@ public final class ViewPartitions implements ViewMaintenance {
     }
 
     /// A staged partition has none, although a current one has its key.
-    private List<PartitionState> listViewPartitions(PartitionState base) {
+    List<PartitionState> listViewPartitions(PartitionState base) {
         return listViews(base.getTable()).stream()
                 .flatMap(view -> view.findPartition(base.getKey()).stream())
                 .filter(partition -> getCoverage(partition).basePartitionId().equals(base.getId()))

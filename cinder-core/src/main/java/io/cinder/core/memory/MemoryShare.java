@@ -21,6 +21,9 @@ public enum MemoryShare {
     CONNECTION(3, 10),
     /// Frames that are being sent to other processes, or received from them.
     TRANSPORT(2, 12),
+    /// The deltas, totals and top groups of materialized views. They keep within the limit by themselves, and so
+    /// are charged even if other shares have borrowed all free memory.
+    VIEW_BUFFER(0, 15),
     /// The newest log files.
     LOG_CACHE(8, 8),
     /// The delete vectors and the cached key indexes of key tables.
@@ -41,6 +44,10 @@ public enum MemoryShare {
 
     /// Returns whether an idle process may hold memory of this share.
     public boolean isCache() {
-        return this == LOG_CACHE || this == KEY_TABLES || this == FOOTER_CACHE || this == CHUNK_CACHE;
+        return this == VIEW_BUFFER
+                || this == LOG_CACHE
+                || this == KEY_TABLES
+                || this == FOOTER_CACHE
+                || this == CHUNK_CACHE;
     }
 }

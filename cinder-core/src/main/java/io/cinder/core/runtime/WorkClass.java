@@ -18,6 +18,8 @@ public enum WorkClass {
     BACKGROUND,
     /// The short reads and writes that copy segments between nodes. Behind a merge, they would exceed their timeouts.
     COPY,
+    /// Adding deltas to the totals of materialized views, and flushing those. Memory fills if it falls behind.
+    VIEW,
     /// Reading, encoding and merging the rows of file loads. It has the lowest priority.
     BULK,
     /// Reads and writes of file loads that do no work per row. Tasks of other nodes wait for them.

@@ -103,20 +103,16 @@ public final class ChunkOutput {
     private List<EncodedSegment.ViewDelta> encodeDeltas(ColumnBatch batch) {
         List<EncodedSegment.ViewDelta> deltas = new ArrayList<>();
         for (ViewAggregator aggregator : views) {
-            ColumnBatch rows;
+            MaterializedView view = aggregator.getView();
             try {
-                rows = aggregator.aggregateBatch(batch, workspace.grouper, workspace::checkNotCancelled);
+                ColumnBatch rows = aggregator.aggregateBatch(batch, workspace.grouper, workspace::checkNotCancelled);
+                deltas.add(new EncodedSegment.ViewDelta(
+                        view.id(), batch.getRowCount(), workspace.deltaEncoder.encodeBatch(view.schema(), rows)));
             } catch (CinderException failure) {
                 if (failure.getCode().isRetryable()) {
                     throw failure;
                 }
-                continue;
             }
-            MaterializedView view = aggregator.getView();
-            deltas.add(new EncodedSegment.ViewDelta(
-                    view.id(),
-                    batch.getRowCount(),
-                    rows.getRowCount() == 0 ? List.of() : workspace.encoder.encodeBatch(view.schema(), rows)));
         }
         return deltas;
     }

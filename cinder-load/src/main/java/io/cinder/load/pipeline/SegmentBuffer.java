@@ -73,12 +73,10 @@ final class SegmentBuffer {
     }
 
     /// Returns whether to write now, while the load waits for its client, so that less is left after the last byte.
-    /// That pays only for a few large segments: a write has a fixed cost for each tablet, those of views included.
+    /// That pays only for a few large segments: a write has a fixed cost for each tablet.
     boolean isWorthEarlyWrite() {
         long minSegmentBytes = context.config().chunkBytes() / CHUNK_BYTES_PER_EARLY_SEGMENT;
-        return !segments.isEmpty()
-                && bufferedBytes >= minSegmentBytes * segments.size()
-                && segments.stream().allMatch(segment -> segment.viewDeltas().isEmpty());
+        return !segments.isEmpty() && bufferedBytes >= minSegmentBytes * segments.size();
     }
 
     void addSegments(List<EncodedSegment> newSegments) {

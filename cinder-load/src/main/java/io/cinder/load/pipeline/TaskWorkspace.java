@@ -20,6 +20,7 @@ import io.cinder.storage.segment.EncodedSegment;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentMerger;
 import io.cinder.storage.segment.SegmentSource;
+import io.cinder.storage.view.DeltaEncoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,6 +47,7 @@ public final class TaskWorkspace {
     public final ChunkParser parser = new ChunkParser();
     public final BatchEncoder encoder = new BatchEncoder();
     final RowGrouper grouper = new RowGrouper();
+    final DeltaEncoder deltaEncoder = new DeltaEncoder();
 
     private final int chunkBytes;
     private final Supplier<SegmentMerger> merger = Suppliers.memoize(SegmentMerger::new);

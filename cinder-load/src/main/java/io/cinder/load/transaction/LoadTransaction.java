@@ -52,7 +52,7 @@ public final class LoadTransaction {
 
     private final @Nullable Label label;
     private final TransactionRegistration registration;
-    private final ViewDeltaWriter viewDeltas;
+    private final ViewDeltaSender viewDeltas;
     private final SequencedMap<TableId, TabletRouter> routers = new LinkedHashMap<>();
     private final Set<PrepareRound> runningRounds = new LinkedHashSet<>();
     private CompletableFuture<?> earlierWrites = CompletableFuture.allOf();
@@ -73,7 +73,7 @@ public final class LoadTransaction {
 
         this.label = label;
         this.registration = new TransactionRegistration(context, deferredBegin);
-        this.viewDeltas = new ViewDeltaWriter(context, id);
+        this.viewDeltas = new ViewDeltaSender(context, id);
         tables.forEach(this::addTable);
     }
 
@@ -171,7 +171,7 @@ public final class LoadTransaction {
         CinderException cause = createAbortError(reason);
         abortCause = cause;
         List.copyOf(runningRounds).forEach(round -> round.cancel(cause));
-        viewDeltas.abandonDeltas(cause);
+        viewDeltas.abandonDeltas();
         // If the abort overtakes the begin, the leader reports the transaction as an orphan.
         registration.logBeginInBackground();
         context.abortTransaction(id, reason);
@@ -191,6 +191,11 @@ public final class LoadTransaction {
     List<Acknowledgement> getAcknowledgements() {
         checkState(acknowledgements != null, "transactionId=%s is not prepared", id);
         return acknowledgements;
+    }
+
+    /// Returns the prepared manifests and their acknowledgements, for a commit that another node sends.
+    public CommitTransaction describeParts() {
+        return createCommit(Fingerprint.NONE, LoadCounters.ZERO);
     }
 
     CommitTransaction createCommit(Fingerprint fingerprint, LoadCounters counters) {
@@ -233,11 +238,14 @@ public final class LoadTransaction {
                 confirmsParts ? getConfirmationTimeout() : context.config().quorumTimeout();
         var round = new PrepareRound(context, id, writes, timeout);
         runningRounds.add(round);
-        return viewDeltas.writeDeltas(
-                batches,
-                tableId -> getRouter(tableId).getLayoutVersion(),
-                confirmsParts,
-                round.start().whenComplete((_, _) -> runningRounds.remove(round)));
+        CompletableFuture<List<Acknowledgement>> result =
+                round.start().whenComplete((_, _) -> runningRounds.remove(round));
+        viewDeltas.addDeltas(batches);
+        return confirmsParts
+                ? viewDeltas
+                        .sendDeltas(tableId -> getRouter(tableId).getLayoutVersion())
+                        .thenCompose(_ -> result)
+                : result;
     }
 
     private Duration getConfirmationTimeout() {

@@ -115,19 +115,21 @@ public final class TransactionFactory {
             TransactionRequest request, TableDescriptor descriptor, PartitionSnapshot partition) {
         BeginTransaction begin = createBegin(request, descriptor.id());
 
-        var table = new TableSnapshot(
-                descriptor, 0, 0, ImmutableSortedMap.of(partition.descriptor().key(), partition), List.of());
         return context.running()
                 .trackBegin(
                         begin,
                         context.callCoordinator(begin)
                                 .thenApply(outcome -> new ReserveTransaction.Response(outcome, false)))
-                .thenApply(response -> new LoadTransaction(
-                        context,
-                        ((BeginTransaction.Started) response.outcome()).transactionId(),
-                        List.of(table),
-                        null,
-                        null));
+                .thenApply(response -> joinPartitionLoad(
+                        ((BeginTransaction.Started) response.outcome()).transactionId(), descriptor, partition));
+    }
+
+    /// Lets this node write tablets of a partition load that any node has begun. No other may write the same ones.
+    public LoadTransaction joinPartitionLoad(
+            TransactionId transactionId, TableDescriptor descriptor, PartitionSnapshot partition) {
+        var table = new TableSnapshot(
+                descriptor, 0, 0, ImmutableSortedMap.of(partition.descriptor().key(), partition), List.of());
+        return new LoadTransaction(context, transactionId, List.of(table), null, null);
     }
 
     /// Runs `call` with the table that `request` names, and with a begin request for it.

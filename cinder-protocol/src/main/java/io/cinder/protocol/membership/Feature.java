@@ -37,7 +37,8 @@ public enum Feature {
     /// Schemas with `MergeRule.Kind.REPLACE`, their segments, and the options that load changes by key.
     KEY_TABLES(FeatureLevel.LEVEL_4, "A PRIMARY KEY or UNIQUE KEY table"),
 
-    /// View definitions, the coverage of their partitions, deltas in commits, repairs, scans of some versions, and
+    /// View definitions, the coverage and the generations of their partitions, deltas in commits, the messages of
+    /// the package `view`, scans of some versions or of a `ViewSnapshot`, the plan step `CachedTopGroups`, and
     /// segments of format version 3.
     MATERIALIZED_VIEWS(FeatureLevel.LEVEL_4, "A materialized view"),
 

@@ -13,19 +13,52 @@ import java.util.TreeMap;
 /// > [RowRemoval] through `appliedRemovalNumber` removes.
 ///
 /// So without pending removals, the view partition and the base rows in its gaps give the base partition's answer.
+/// A view partition consists of its tablets and the deltas that their replicas buffer; see [ViewSnapshot].
 ///
 /// @param gaps the versions of base tablets that have no deltas in the view, by tablet ID; none is empty
 /// @param appliedRemovalNumber the sequence number of the last removal that the view reflects
 /// @param lastRemovalNumber the sequence number of the last removal of the base table
-/// @param repairCount how many repairs have been committed
+/// @param repairCount how many repairs have been committed, and how many generations of deltas discarded
 /// @param hasNegativeRows whether a repair has subtracted rows, so that a group can have the count 0
+/// @param flushedPosition no delta through this position is buffered any more
+/// @param hasBufferedDeltas whether any later one is
 public record ViewCoverage(
         PartitionId basePartitionId,
         List<TabletVersionRanges> gaps,
         long appliedRemovalNumber,
         long lastRemovalNumber,
         long repairCount,
-        boolean hasNegativeRows) {
+        boolean hasNegativeRows,
+        long flushedPosition,
+        boolean hasBufferedDeltas) {
+
+    /// Returns the coverage of an empty view partition, without gaps.
+    public static ViewCoverage createEmpty(PartitionId basePartitionId, long removalNumber) {
+        return new ViewCoverage(basePartitionId, List.of(), removalNumber, removalNumber, 0, false, 0, false);
+    }
+
+    /// @param basePosition the position of the base partition at the log index of this coverage
+    public ViewSnapshot createSnapshot(long basePosition) {
+        return new ViewSnapshot(repairCount, flushedPosition, hasBufferedDeltas ? basePosition : flushedPosition);
+    }
+
+    public ViewCoverage withBuffer(long newFlushedPosition, boolean hasDeltas) {
+        return new ViewCoverage(
+                basePartitionId,
+                gaps,
+                appliedRemovalNumber,
+                lastRemovalNumber,
+                repairCount,
+                hasNegativeRows,
+                newFlushedPosition,
+                hasDeltas);
+    }
+
+    /// Returns the coverage after the buffered deltas of `versions` have been lost.
+    public ViewCoverage discardDeltas(List<TabletVersionRanges> versions) {
+        return withGaps(addGaps(versions).indexGaps(), repairCount + 1);
+    }
+
     public boolean hasPendingRemovals() {
         return appliedRemovalNumber < lastRemovalNumber;
     }
@@ -65,7 +98,14 @@ public record ViewCoverage(
 
     public ViewCoverage addRemoval(long removalNumber) {
         return new ViewCoverage(
-                basePartitionId, gaps, appliedRemovalNumber, removalNumber, repairCount, hasNegativeRows);
+                basePartitionId,
+                gaps,
+                appliedRemovalNumber,
+                removalNumber,
+                repairCount,
+                hasNegativeRows,
+                flushedPosition,
+                hasBufferedDeltas);
     }
 
     /// Returns the coverage after a repair has subtracted the rows of the removals through `removalNumber`.
@@ -76,7 +116,9 @@ public record ViewCoverage(
                 removalNumber,
                 lastRemovalNumber,
                 repairCount + 1,
-                hasNegativeRows || subtractsRows);
+                hasNegativeRows || subtractsRows,
+                flushedPosition,
+                hasBufferedDeltas);
     }
 
     private ViewCoverage withGaps(SortedMap<TabletId, TabletVersionRanges> gapsByTablet, long newRepairCount) {
@@ -86,6 +128,8 @@ public record ViewCoverage(
                 appliedRemovalNumber,
                 lastRemovalNumber,
                 newRepairCount,
-                hasNegativeRows);
+                hasNegativeRows,
+                flushedPosition,
+                hasBufferedDeltas);
     }
 }

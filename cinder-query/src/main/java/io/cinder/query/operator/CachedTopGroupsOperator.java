@@ -1,196 +1,219 @@
 package io.cinder.query.operator;
 
-import com.google.common.collect.Streams;
-import com.google.common.math.LongMath;
 import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
-import io.cinder.core.id.TabletId;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.Aggregation;
+import io.cinder.query.plan.HashKeys;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.expression.Expression;
+import io.cinder.sql.expression.TypeRules;
 import io.cinder.sql.expression.Vectors;
-import java.util.Arrays;
+import io.cinder.storage.view.BufferSnapshot;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Runs [PlanNode.CachedTopGroups].
 ///
-/// The cache holds the exact totals of the highest groups, and a bound on the totals of all others. The rows of later
-/// versions are added to those groups, and the most that they add to any other group raises the bound. That answers the
-/// query while the lowest total within the limit exceeds the bound. Otherwise all rows are read again.
+/// If the plan ranks the groups of one slice of the view, the replica selects their rows from its memory, and reads the
+/// stored rows only if its summary of those is missing or insufficient. Any other plan aggregates all rows.
 public final class CachedTopGroupsOperator implements Operator {
-    /// If totals follow Zipf's law, the bound starts at about a tenth of the last total within the limit.
-    private static final int KEPT_GROUPS_PER_RESULT = 10;
-
-    private static final int MIN_KEPT_COUNT = 100;
-
     @FunctionalInterface
-    public interface RowSource {
-        /// Returns the operator of `rows` for the versions after `afterVersion`, under `context`.
-        Operator readVersions(PlanNode rows, long afterVersion, ExecutionContext context);
+    public interface StoredRows {
+        /// Returns the rows of the tablet, without those of its buffer.
+        Operator openScan(PlanNode.TabletScan scan, ExecutionContext context);
     }
 
     private final PlanNode.CachedTopGroups plan;
     private final PlanNode.Aggregate aggregate;
-    private final TopGroupsCache cache;
-    private final TopGroupsCache.Key key;
-    private final long version;
-    private final RowSource source;
+    private final PlanNode.TabletScan scan;
+    private final BufferSnapshot buffer;
+    private final StoredRows storedRows;
+    private final LongSupplier nanoClock;
     private final ExecutionContext context;
-    private TopGroupsCache.@Nullable Entry cached;
-    private @Nullable Pass pass;
-    private @Nullable Operator output;
 
-    /// The aggregation of some versions.
-    private record Pass(ExecutionContext context, Operator rows, AggregateState groups) {}
+    /// The current step. It returns empty batches at the ends of time slices, and may replace itself.
+    private Operator step;
 
+    /// The rows that the search has read, for `EXPLAIN ANALYZE`.
+    private long storedRowCount;
+
+    /// @param hasStoredRows false if the tablet has no version yet
     public CachedTopGroupsOperator(
             PlanNode.CachedTopGroups plan,
-            TopGroupsCache cache,
-            TabletId tabletId,
-            long version,
-            RowSource source,
+            BufferSnapshot buffer,
+            boolean hasStoredRows,
+            StoredRows storedRows,
+            LongSupplier nanoClock,
             ExecutionContext context) {
         this.plan = plan;
-        this.cache = cache;
-        this.version = version;
-        this.source = source;
+        this.buffer = buffer;
+        this.storedRows = storedRows;
+        this.nanoClock = nanoClock;
         this.context = context;
         aggregate = (PlanNode.Aggregate) plan.input();
-        key = new TopGroupsCache.Key(tabletId, plan);
-        cached = cache.findEntry(key, version).orElse(null);
+        scan = PlanNode.Gather.findScan(aggregate);
         context.profile().addFragment(aggregate);
+        step = () -> continueWith(
+                createSearch().map(search -> searchCache(search, hasStoredRows)).orElseGet(this::aggregateAllRows));
     }
 
     @Override
     public @Nullable ColumnBatch readBatch() {
-        while (output == null) {
-            if (cached != null && cached.version() == version) {
-                answerFromEntry(cached);
-            } else if (!continuePass()) {
-                return ColumnBatch.create(plan.getTypes(), 0);
-            }
-        }
-        return output.readBatch();
+        return step.readBatch();
     }
 
-    /// Returns false if the time slice has ended.
-    private boolean continuePass() {
-        if (pass == null) {
-            ExecutionContext passContext = context.openChild().withProfile(StepProfile.createRoot());
-            pass = new Pass(
-                    passContext,
-                    source.readVersions(aggregate.input(), cached == null ? 0 : cached.version(), passContext),
-                    new AggregateState(aggregate, passContext));
-        }
-        Pass running = pass;
-        try {
-            for (ColumnBatch batch = running.rows().readBatch();
-                    batch != null;
-                    batch = running.rows().readBatch()) {
-                running.groups().addBatch(batch);
-                if (context.timeSlice().isExpired()) {
-                    return false;
-                }
+    private @Nullable ColumnBatch continueWith(Operator nextStep) {
+        step = nextStep;
+        return nextStep.readBatch();
+    }
+
+    private Optional<BufferSnapshot.TopGroupsSearch> createSearch() {
+        List<Integer> hashColumnIds = buffer.getSchema().hashColumnIds();
+        long[] hashes = hashColumnIds.isEmpty()
+                ? new long[1]
+                : HashKeys.computeHashes(scan, hashColumnIds).orElse(new long[0]);
+        Aggregation total = aggregate
+                .aggregations()
+                .get(plan.columnIndex() - aggregate.keys().size());
+        Optional<Integer> totalColumn =
+                total.arguments().stream().findFirst().flatMap(value -> findColumnId(value, aggregate.input()));
+        Set<Integer> groupColumns = new HashSet<>();
+        for (Expression key : aggregate.keys()) {
+            // Floating-point keys with different bits can be equal.
+            if (!TypeRules.isFloatingPoint(key.type())) {
+                findColumnId(key, aggregate.input()).ifPresent(groupColumns::add);
             }
-        } catch (CinderException failure) {
-            // A merge may have combined the entry's version with later ones.
-            if (cached == null || failure.getCode() != ErrorCode.VERSION_NOT_AVAILABLE) {
-                throw failure;
-            }
-            discardEntry();
-            return true;
         }
-        ColumnBatch groups = running.groups().getResult();
-        context.profile()
-                .addFragmentStatistics(Stream.concat(
-                                Stream.of(new StepStatistics(groups.getRowCount(), 0, 0)),
-                                running.context().profile().listStatistics().stream())
-                        .toList());
-        if (cached == null) {
-            cache.putEntry(key, createEntry(groups));
-            cache.countAnswer(/* isHit= */ false);
-            output = Operator.ofBatch(selectHighest(groups));
-        } else {
-            answerFromEntry(addGroups(cached, groups, running.context()));
+        Set<Integer> conditionColumns = new HashSet<>();
+        scan.conditions().forEach(condition -> conditionColumns.addAll(listColumnIds(condition)));
+        return totalColumn
+                .filter(column ->
+                        hashes.length == 1 && buffer.canSearchTopGroups(conditionColumns, groupColumns, column))
+                .map(column -> buffer.searchTopGroups(hashes[0], column, plan.limit()));
+    }
+
+    /// Returns the column of the view that `value`, over the result of `input`, passes on unchanged.
+    private static Optional<Integer> findColumnId(Expression value, PlanNode input) {
+        if (!(value instanceof Expression.Reference reference)) {
+            return Optional.empty();
+        }
+        return switch (input) {
+            case PlanNode.TabletScan source ->
+                Optional.of(source.columns().get(reference.columnIndex()).id());
+            case PlanNode.Project project ->
+                findColumnId(project.expressions().get(reference.columnIndex()), project.input());
+            default -> Optional.empty();
+        };
+    }
+
+    private List<Integer> listColumnIds(Expression condition) {
+        return condition
+                .streamColumnIndexes()
+                .mapToObj(index -> scan.columns().get(index).id())
+                .toList();
+    }
+
+    private Operator searchCache(BufferSnapshot.TopGroupsSearch search, boolean hasStoredRows) {
+        return search.searchCache(hasStoredRows)
+                .map(rows -> aggregateRows(
+                        scanContext -> new ViewRowsOperator(scan, rows, scanContext),
+                        // The summary may be that of other values with the same hash.
+                        hasStoredRows ? () -> searchStoredRows(search) : null))
+                .orElseGet(() -> searchStoredRows(search));
+    }
+
+    private Operator searchStoredRows(BufferSnapshot.TopGroupsSearch search) {
+        TableSchema schema = buffer.getSchema();
+        List<Expression> hashConditions = scan.conditions().stream()
+                .filter(condition -> schema.hashColumnIds().containsAll(listColumnIds(condition)))
+                .map(condition -> condition.replaceReferences(column -> new Expression.Reference(
+                        scan.columns().get(column.columnIndex()).id(), column.type())))
+                .toList();
+        ExecutionContext passContext = context.openChild().withProfile(StepProfile.createRoot());
+        MemoryAccount totalsMemory = passContext.memory().openChild();
+        Operator rows = storedRows.openScan(
+                new PlanNode.TabletScan(schema.columns(), hashConditions, List.of(), 0), passContext);
+        return () -> {
+            if (!consumeRows(rows, batch -> totalsMemory.setSizeBytes(search.addStoredRows(batch)))) {
+                return ColumnBatch.create(plan.getTypes(), 0);
+            }
+            Optional<Iterator<ColumnBatch>> selected = search.searchStoredRows();
+            passContext.memory().close();
+            storedRowCount = passContext.profile().sumScannedRows();
+            return continueWith(selected.map(batches ->
+                            aggregateRows(scanContext -> new ViewRowsOperator(scan, batches, scanContext), null))
+                    .orElseGet(this::aggregateAllRows));
+        };
+    }
+
+    private Operator aggregateAllRows() {
+        return aggregateRows(
+                scanContext -> Operator.concatenateOperators(List.of(
+                        ViewRowsOperator.readBuffers(scan, new ArrayDeque<>(List.of(buffer)), scanContext),
+                        storedRows.openScan(scan, scanContext))),
+                null);
+    }
+
+    /// @param ifEmpty returns the step that follows if there is no group; null if that is the result
+    private Operator aggregateRows(
+            Function<ExecutionContext, Operator> openScan, @Nullable Supplier<Operator> ifEmpty) {
+        ExecutionContext passContext = context.openChild().withProfile(StepProfile.createRoot());
+        Operator rows = new OperatorFactory(
+                        passContext,
+                        nanoClock,
+                        (_, scanContext) -> {
+                            scanContext.profile().addScannedRows(storedRowCount);
+                            return openScan.apply(scanContext);
+                        },
+                        tasks -> tasks.forEach(Runnable::run))
+                .createOperator(aggregate.input());
+        var state = new AggregateState(aggregate, passContext);
+        return () -> {
+            if (!consumeRows(rows, state::addBatch)) {
+                return ColumnBatch.create(plan.getTypes(), 0);
+            }
+            ColumnBatch groups = state.getResult();
+            context.profile()
+                    .addFragmentStatistics(Stream.concat(
+                                    Stream.of(new StepStatistics(groups.getRowCount(), 0, 0)),
+                                    passContext.profile().listStatistics().stream())
+                            .toList());
+            return continueWith(
+                    groups.getRowCount() == 0 && ifEmpty != null
+                            ? ifEmpty.get()
+                            : Operator.ofBatch(selectHighest(groups)));
+        };
+    }
+
+    /// Returns false if the time slice has ended first.
+    private boolean consumeRows(Operator rows, Consumer<ColumnBatch> consumer) {
+        for (ColumnBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+            consumer.accept(batch);
+            if (context.timeSlice().isExpired()) {
+                return false;
+            }
         }
         return true;
     }
 
-    private void answerFromEntry(TopGroupsCache.Entry entry) {
-        long lowestTotal = TruncateGroupsOperator.findHighest(readTotals(entry.groups()), plan.limit());
-        if (entry.omittedBound().isPresent()
-                && lowestTotal <= entry.omittedBound().getAsLong()) {
-            discardEntry();
-        } else {
-            cache.putEntry(key, entry);
-            cache.countAnswer(/* isHit= */ true);
-            output = Operator.ofBatch(selectHighest(entry.groups()));
-        }
-    }
-
-    private void discardEntry() {
-        cached = null;
-        if (pass != null) {
-            pass.context().memory().close();
-            pass = null;
-        }
-    }
-
-    private TopGroupsCache.Entry addGroups(
-            TopGroupsCache.Entry entry, ColumnBatch added, ExecutionContext passContext) {
-        List<Expression> columns = aggregate.createReferences();
-        int keyCount = aggregate.keys().size();
-        List<Aggregation> calls = Streams.zip(
-                        aggregate.aggregations().stream(),
-                        columns.stream().skip(keyCount),
-                        (call, states) -> call.withInput(List.of(states), Aggregation.Phase.FINAL))
-                .toList();
-        var merged = new AggregateState(
-                new PlanNode.Aggregate(aggregate, columns.subList(0, keyCount), calls, true), passContext);
-        merged.addBatch(entry.groups());
-        merged.addBatch(added);
-        ColumnBatch groups = merged.getResult();
-        if (entry.omittedBound().isEmpty()) {
-            return createEntry(groups);
-        }
-        // Groups are numbered in the order of their first rows, so those of the entry come first.
-        int keptCount = entry.groups().getRowCount();
-        long[] totals = readTotals(groups);
-        long maxAdded = Math.max(
-                0, Arrays.stream(totals, keptCount, totals.length).max().orElse(0));
-        return new TopGroupsCache.Entry(
-                version,
-                copyRows(groups, Vectors.createRange(0, keptCount)),
-                OptionalLong.of(LongMath.saturatedAdd(entry.omittedBound().getAsLong(), maxAdded)));
-    }
-
-    /// @param groups all that exist
-    private TopGroupsCache.Entry createEntry(ColumnBatch groups) {
-        int keptCount = Math.max(MIN_KEPT_COUNT, KEPT_GROUPS_PER_RESULT * plan.limit());
-        if (groups.getRowCount() <= keptCount) {
-            return new TopGroupsCache.Entry(
-                    version, copyRows(groups, Vectors.createRange(0, groups.getRowCount())), OptionalLong.empty());
-        }
-        long[] totals = readTotals(groups);
-        long bound = Math.max(0, TruncateGroupsOperator.findHighest(totals, keptCount + 1));
-        return new TopGroupsCache.Entry(
-                version,
-                copyRows(
-                        groups,
-                        IntStream.range(0, totals.length)
-                                .filter(row -> totals[row] > bound)
-                                .toArray()),
-                OptionalLong.of(bound));
-    }
-
     /// A total of 0 can stand for NULL, or for a group without rows, so only a positive one excludes other groups.
     private ColumnBatch selectHighest(ColumnBatch groups) {
-        long[] totals = readTotals(groups);
+        if (groups.getRowCount() <= plan.limit()) {
+            return groups;
+        }
+        long[] totals = TruncateGroupsOperator.readTotals(groups, plan.columnIndex());
         long lowestTotal = TruncateGroupsOperator.findHighest(totals, plan.limit());
         return lowestTotal <= 0
                 ? groups
@@ -199,17 +222,5 @@ public final class CachedTopGroupsOperator implements Operator {
                         IntStream.range(0, totals.length)
                                 .filter(row -> totals[row] >= lowestTotal)
                                 .toArray());
-    }
-
-    private long[] readTotals(ColumnBatch groups) {
-        return TruncateGroupsOperator.readTotals(groups, plan.columnIndex());
-    }
-
-    /// Unlike [Vectors#gatherRows], it keeps no other strings reachable.
-    private ColumnBatch copyRows(ColumnBatch groups, int[] rows) {
-        try (var buffer = new RowBuffer(plan.getTypes(), context)) {
-            buffer.appendRows(groups, rows);
-            return buffer.getRows();
-        }
     }
 }

@@ -171,7 +171,7 @@ public sealed interface PlanNode {
     record Shared(PlanNode input, int sharingId) implements PlanNode {}
 
     /// The complete groups of one tablet of a materialized view, among them all that no `limit` others exceed in one
-    /// column. The replica keeps the highest groups between queries, and adds only the rows of later versions.
+    /// column. The replica keeps the highest groups of its stored rows, and adds its buffered deltas.
     ///
     /// @param input a partial [Aggregate] of counts, exact sums, minima and maxima
     @TypeId(1250)

@@ -48,7 +48,11 @@ final class ScanTablet {
 
     ScanRequest.TabletVersion getVersion() {
         return new ScanRequest.TabletVersion(
-                target.tabletId(), target.version(), target.excludesOwnBucket(), target.versionBounds());
+                target.tabletId(),
+                target.version(),
+                target.excludesOwnBucket(),
+                target.versionBounds(),
+                target.viewSnapshot());
     }
 
     /// Returns the best replica that has no attempt.

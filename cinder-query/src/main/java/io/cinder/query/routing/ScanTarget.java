@@ -4,31 +4,42 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.metadata.TabletVersionRanges;
+import io.cinder.protocol.metadata.ViewSnapshot;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// A tablet to read, at its version in the query's snapshot.
 ///
 /// @param nodeIds the replicas that may answer
 /// @param excludesOwnBucket see [ScanRequest.TabletVersion]
 /// @param versionBounds likewise
+/// @param viewSnapshot likewise
 public record ScanTarget(
         TableId tableId,
         TabletId tabletId,
         long version,
         List<NodeId> nodeIds,
         boolean excludesOwnBucket,
-        long[] versionBounds) {
+        long[] versionBounds,
+        @Nullable ViewSnapshot viewSnapshot) {
     private static final long[] ALL_VERSIONS = {};
 
     public ScanTarget(
             TableId tableId, TabletId tabletId, long version, List<NodeId> nodeIds, boolean excludesOwnBucket) {
-        this(tableId, tabletId, version, nodeIds, excludesOwnBucket, ALL_VERSIONS);
+        this(tableId, tabletId, version, nodeIds, excludesOwnBucket, ALL_VERSIONS, null);
+    }
+
+    public ScanTarget withViewSnapshot(@Nullable ViewSnapshot snapshot) {
+        return snapshot == null
+                ? this
+                : new ScanTarget(tableId, tabletId, version, nodeIds, excludesOwnBucket, versionBounds, snapshot);
     }
 
     /// Returns the target for only the rows of `versions`, which is not empty.
     public ScanTarget selectVersions(TabletVersionRanges versions) {
         long[] bounds = versions.bounds();
-        return new ScanTarget(tableId, tabletId, bounds[bounds.length - 1] - 1, nodeIds, excludesOwnBucket, bounds);
+        return new ScanTarget(
+                tableId, tabletId, bounds[bounds.length - 1] - 1, nodeIds, excludesOwnBucket, bounds, viewSnapshot);
     }
 
     /// Returns how many nodes can run a scan of `targets` at once.

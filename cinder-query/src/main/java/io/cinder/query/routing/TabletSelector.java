@@ -13,6 +13,7 @@ import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.metadata.TabletVersionRanges;
+import io.cinder.protocol.metadata.ViewSnapshot;
 import io.cinder.query.plan.HashKeys;
 import io.cinder.query.plan.PartitionKeys;
 import io.cinder.query.plan.PlanNode;
@@ -71,6 +72,11 @@ public final class TabletSelector {
                 .orElse(null);
         var selector = new TabletSelector(table.descriptor().id(), hashes, replicaNumber);
         for (PartitionSnapshot partition : PartitionKeys.selectPartitions(table, scan)) {
+            ViewSnapshot view = partition.viewSnapshot();
+            if (view != null) {
+                selector.addViewPartition(partition, view);
+                continue;
+            }
             List<TabletDescriptor> tablets = partition.descriptor().tablets();
             selector.addPartition(partition.descriptor(), partition.hasSharedTablets(), index -> {
                 long version = partition.tabletVersions()[index];
@@ -124,23 +130,41 @@ public final class TabletSelector {
         }
     }
 
+    /// A tablet without any version can have buffered deltas.
+    private void addViewPartition(PartitionSnapshot partition, ViewSnapshot view) {
+        BitSet buckets = bucketsByCount.computeIfAbsent(
+                partition.descriptor().bucketCount(), count -> selectBuckets(count, BucketFunction::scaleHash));
+        for (int bucket = buckets.nextSetBit(0); bucket >= 0; bucket = buckets.nextSetBit(bucket + 1)) {
+            long version = partition.tabletVersions()[bucket];
+            if (version > 0 || view.hasBufferedDeltas()) {
+                targets.add(createTarget(
+                                partition.descriptor().tablets().get(bucket), version, /* excludesOwnBucket= */ false)
+                        .withViewSnapshot(view));
+            }
+        }
+    }
+
     private void addTarget(TabletDescriptor tablet, long[] bounds, boolean excludesOwnBucket) {
+        ScanTarget target = createTarget(tablet, bounds[bounds.length - 1] - 1, excludesOwnBucket);
+        targets.add(
+                bounds.length == 2 && bounds[0] == 1
+                        ? target
+                        : target.selectVersions(new TabletVersionRanges(tablet.id(), bounds)));
+    }
+
+    private ScanTarget createTarget(TabletDescriptor tablet, long version, boolean excludesOwnBucket) {
         List<NodeId> nodeIds = tablet.replicaNodeIds();
         if (replicaNumber != null && replicaNumber >= nodeIds.size()) {
             throw new CinderException(
                     ErrorCode.VERSION_NOT_AVAILABLE,
                     "replica=%d of tabletId=%s is still being added".formatted(replicaNumber, tablet.id()));
         }
-        var target = new ScanTarget(
+        return new ScanTarget(
                 tableId,
                 tablet.id(),
-                bounds[bounds.length - 1] - 1,
+                version,
                 replicaNumber == null ? nodeIds : List.of(nodeIds.get(replicaNumber)),
                 excludesOwnBucket);
-        targets.add(
-                bounds.length == 2 && bounds[0] == 1
-                        ? target
-                        : target.selectVersions(new TabletVersionRanges(tablet.id(), bounds)));
     }
 
     private BitSet selectBuckets(int bucketCount, BucketMapping mapping) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
-import io.cinder.query.operator.TopGroupsCache;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
 import java.util.ArrayList;
@@ -34,7 +33,6 @@ final class ChunkCache {
     private final MemoryPool pool;
     private final MemoryReservation memory;
     private final long maxSizeBytes;
-    private final TopGroupsCache topGroups;
 
     /// The least recently scanned tablet is first.
     private final LinkedHashMap<TabletId, List<CachedSegment>> tablets = new LinkedHashMap<>();
@@ -54,13 +52,9 @@ final class ChunkCache {
         this.memory = pool.openReservation("cached chunks");
         this.maxSizeBytes = maxSizeBytes;
         pool.setReclaimer(this::reclaimBytes);
-        topGroups = new TopGroupsCache(pool);
     }
 
     /// Returns the cache of groups, which shares this one's memory and its eviction of idle entries.
-    TopGroupsCache getTopGroups() {
-        return topGroups;
-    }
 
     synchronized long getSizeBytes() {
         return sizeBytes;
@@ -99,7 +93,7 @@ final class ChunkCache {
 
     /// Evicts the tablets that were not scanned since the previous call.
     synchronized void evictIdleTablets() {
-        topGroups.evictIdleEntries();
+
         List.copyOf(idleTabletIds).forEach(this::evictTablet);
         idleTabletIds.addAll(tablets.keySet());
         replacedBulkBytes = 0;

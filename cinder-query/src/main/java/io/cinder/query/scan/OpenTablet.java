@@ -3,9 +3,19 @@ package io.cinder.query.scan;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.VersionSet;
+import io.cinder.storage.view.BufferSnapshot;
+import org.jspecify.annotations.Nullable;
 
 /// A tablet of a scan, at the requested version.
-record OpenTablet(ScanRequest.TabletVersion request, TabletSnapshot snapshot) {
+///
+/// @param buffer null unless the tablet belongs to a materialized view
+record OpenTablet(
+        ScanRequest.TabletVersion request,
+        TabletSnapshot snapshot,
+        @Nullable BufferSnapshot buffer) {
+    OpenTablet(ScanRequest.TabletVersion request, TabletSnapshot snapshot) {
+        this(request, snapshot, null);
+    }
 
     /// Returns whether the request includes any version of `selection`.
     boolean isRequested(SegmentSelection selection) {

@@ -6,16 +6,18 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Workers;
 import io.cinder.query.memory.MemoryAccount;
-import io.cinder.query.operator.TopGroupsCache;
+import io.cinder.query.plan.PlanNode;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.SegmentSelection;
-import io.cinder.storage.segment.VersionSet;
+import io.cinder.storage.view.BufferSnapshot;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class RowGroupQueue {
     private final MemoryAccount memory;
     /// The first has the node's workers, which are also those of its disk if it has only one.
     private final List<DiskQueue> disks;
+    private final Queue<BufferSnapshot> viewBuffers = new ConcurrentLinkedQueue<>();
     private final AtomicInteger nextDiskIndex = new AtomicInteger();
 
     record RowGroup(
@@ -65,6 +68,9 @@ final class RowGroupQueue {
             Workers workers = tablet.snapshot().findWorkers().orElse(nodeWorkers);
             DiskQueue disk = disksByWorkers.computeIfAbsent(workers, DiskQueue::new);
             disk.tablets().add(new Tablet(tablet, disk));
+            if (tablet.buffer() != null && !tablet.buffer().isEmpty()) {
+                viewBuffers.add(tablet.buffer());
+            }
         }
         disks = List.copyOf(disksByWorkers.values());
     }
@@ -83,24 +89,19 @@ final class RowGroupQueue {
                 .takeTablet();
     }
 
-    /// Returns a queue with the rows of a taken tablet whose versions follow `afterVersion`.
-    RowGroupQueue selectLaterVersions(OpenTablet tablet, long afterVersion) {
-        ScanRequest.TabletVersion request = tablet.request();
-        var later = new ScanRequest.TabletVersion(
-                request.tabletId(),
-                request.version(),
-                request.excludesOwnBucket(),
-                VersionSet.ofRange(afterVersion + 1, request.version()).toArray());
+    /// Returns a queue with the stored rows of a taken tablet of a materialized view, for any scan of it.
+    RowGroupQueue selectStoredRows(OpenTablet tablet, PlanNode.TabletScan scan) {
         return new RowGroupQueue(
-                List.of(new OpenTablet(later, tablet.snapshot())),
+                List.of(new OpenTablet(tablet.request(), tablet.snapshot())),
                 disks.getFirst().workers(),
                 cache,
-                selector,
+                new RowGroupSelector(scan, /* clusterEpoch= */ 0, RemovalList.EMPTY),
                 memory);
     }
 
-    TopGroupsCache getTopGroupsCache() {
-        return cache.getTopGroups();
+    /// Returns the buffers of a materialized view that no task has taken yet.
+    Queue<BufferSnapshot> getViewBuffers() {
+        return viewBuffers;
     }
 
     Cursor openCursor() {

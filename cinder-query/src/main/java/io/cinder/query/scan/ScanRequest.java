@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.TabletId;
+import io.cinder.protocol.metadata.ViewSnapshot;
 import io.cinder.protocol.rpc.Message;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.transport.TrafficClass;
@@ -27,9 +28,16 @@ public sealed interface ScanRequest extends Message {
     /// @param excludesOwnBucket no row of the tablet's own bucket matches, so only its segments with other buckets are
     /// read
     /// @param versionBounds if not empty, only the rows of these versions are read; see [TabletVersionRanges]
-    record TabletVersion(TabletId tabletId, long version, boolean excludesOwnBucket, long[] versionBounds) {
+    /// @param viewSnapshot null unless the tablet belongs to a materialized view, whose buffered deltas are read
+    ///     too
+    record TabletVersion(
+            TabletId tabletId,
+            long version,
+            boolean excludesOwnBucket,
+            long[] versionBounds,
+            @Nullable ViewSnapshot viewSnapshot) {
         public TabletVersion(TabletId tabletId, long version, boolean excludesOwnBucket) {
-            this(tabletId, version, excludesOwnBucket, new long[0]);
+            this(tabletId, version, excludesOwnBucket, new long[0], null);
         }
 
         public long getFirstVersion() {

@@ -73,7 +73,7 @@ public final class ScanService {
                 .help("Memory of cached column chunks")
                 .callback(callback -> callback.call((double) cache.getSizeBytes()))
                 .register(registry);
-        cache.getTopGroups().registerMetrics(registry);
+
         GaugeWithCallback.builder()
                 .name("cinder_query_scan_backlog_seconds")
                 .help("Estimated time that this node needs for its waiting scans")

@@ -1,5 +1,7 @@
 package io.cinder.query.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
@@ -13,12 +15,15 @@ import io.cinder.query.operator.OperatorFactory;
 import io.cinder.query.operator.StepProfile;
 import io.cinder.query.operator.StepStatistics;
 import io.cinder.query.operator.TimeSlice;
+import io.cinder.query.operator.ViewRowsOperator;
 import io.cinder.query.plan.PlanNode;
+import io.cinder.storage.view.BufferSnapshot;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -86,21 +91,25 @@ final class ScanTask {
 
     private Operator openSource(PlanNode source, ExecutionContext context) {
         if (!(source instanceof PlanNode.CachedTopGroups top)) {
-            return new TabletScanOperator((PlanNode.TabletScan) source, cursor, context);
+            var scan = (PlanNode.TabletScan) source;
+            var stored = new TabletScanOperator(scan, cursor, context);
+            Queue<BufferSnapshot> buffers = rowGroups.getViewBuffers();
+            return buffers.isEmpty()
+                    ? stored
+                    : Operator.concatenateOperators(
+                            List.of(ViewRowsOperator.readBuffers(scan, buffers, context), stored));
         }
         return rowGroups
                 .takeOnlyTablet()
                 .<Operator>map(tablet -> new CachedTopGroupsOperator(
                         top,
-                        rowGroups.getTopGroupsCache(),
-                        tablet.request().tabletId(),
-                        tablet.request().version(),
-                        (rows, afterVersion, passContext) -> {
-                            cursor = rowGroups
-                                    .selectLaterVersions(tablet, afterVersion)
-                                    .openCursor();
-                            return createOperator(rows, passContext);
+                        requireNonNull(tablet.buffer()),
+                        tablet.request().version() > 0,
+                        (scan, scanContext) -> {
+                            cursor = rowGroups.selectStoredRows(tablet, scan).openCursor();
+                            return new TabletScanOperator(scan, cursor, scanContext);
                         },
+                        nanoClock,
                         context))
                 .orElse(Operator.EMPTY);
     }

@@ -2,13 +2,18 @@ package io.cinder.query.scan;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.metadata.ViewSnapshot;
 import io.cinder.storage.replica.ReplicaReader;
 import io.cinder.storage.replica.TabletSnapshot;
+import io.cinder.storage.view.BufferSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /// The snapshots of one scan, which the main event loop opens for the loop of the scans. Thread-safe.
@@ -16,7 +21,10 @@ final class TabletSnapshots {
     private final Scheduler storageScheduler;
     private final ReplicaReader replicas;
     private final List<OpenTablet> tablets = new ArrayList<>();
-    private final List<CompletableFuture<TabletSnapshot>> waitingReads = new ArrayList<>();
+    private final List<CompletableFuture<?>> waitingReads = new ArrayList<>();
+    /// Only the main loop uses it.
+    private final Map<TabletId, BufferSnapshot> buffers = new HashMap<>();
+
     private boolean isClosed;
 
     /// @param storageScheduler the loop of `replicas`
@@ -48,7 +56,12 @@ final class TabletSnapshots {
 
     private synchronized List<OpenTablet> copyTablets() {
         waitingReads.clear();
-        return List.copyOf(tablets);
+        return tablets.stream()
+                .map(tablet -> new OpenTablet(
+                        tablet.request(),
+                        tablet.snapshot(),
+                        buffers.get(tablet.request().tabletId())))
+                .toList();
     }
 
     private synchronized CompletableFuture<Void> openSnapshot(ScanRequest.TabletVersion tablet, Duration timeout) {
@@ -60,7 +73,10 @@ final class TabletSnapshots {
         if (!read.isDone()) {
             waitingReads.add(read);
         }
-        return read.thenAccept(snapshot -> addTablet(new OpenTablet(tablet, snapshot)))
+        return read.thenCompose(snapshot -> {
+                    var opened = new OpenTablet(tablet, snapshot);
+                    return addTablet(opened) ? openViewBuffer(opened, timeout) : CompletableFuture.allOf();
+                })
                 .exceptionally(failure -> {
                     throw read.isCancelled()
                             ? new CinderException(ErrorCode.TIMEOUT, "The scan was closed while its replica caught up")
@@ -68,11 +84,26 @@ final class TabletSnapshots {
                 });
     }
 
-    private synchronized void addTablet(OpenTablet tablet) {
+    private synchronized CompletableFuture<Void> openViewBuffer(OpenTablet tablet, Duration timeout) {
+        ViewSnapshot viewSnapshot = tablet.request().viewSnapshot();
+        if (viewSnapshot == null) {
+            return CompletableFuture.allOf();
+        }
+        CompletableFuture<BufferSnapshot> read =
+                replicas.openViewBuffer(tablet.request().tabletId(), viewSnapshot, timeout);
+        if (!read.isDone()) {
+            waitingReads.add(read);
+        }
+        return read.thenAccept(buffer -> buffers.put(tablet.request().tabletId(), buffer));
+    }
+
+    /// Returns false if the scan is closed.
+    private synchronized boolean addTablet(OpenTablet tablet) {
         if (isClosed) {
             tablet.snapshot().close();
         } else {
             tablets.add(tablet);
         }
+        return !isClosed;
     }
 }

@@ -38,13 +38,22 @@ record CoveredRows(
             PartitionSnapshot viewPartition = view.partitions().get(key);
             ViewCoverage coverage =
                     viewPartition == null ? null : viewPartition.descriptor().viewCoverage();
-            if (coverage == null
+            if (viewPartition == null
+                    || coverage == null
                     || coverage.hasPendingRemovals()
                     || !coverage.basePartitionId().equals(partition.descriptor().id())) {
                 basePartitions.put(key, partition);
                 continue;
             }
-            viewPartitions.put(key, viewPartition);
+            viewPartitions.put(
+                    key,
+                    new PartitionSnapshot(
+                            viewPartition.descriptor(),
+                            viewPartition.tabletVersions(),
+                            viewPartition.hasSharedTablets(),
+                            viewPartition.rowCount(),
+                            coverage.createSnapshot(
+                                    Arrays.stream(partition.tabletVersions()).sum())));
             hasNegativeRows |= coverage.hasNegativeRows();
             if (!coverage.gaps().isEmpty()) {
                 gaps.putAll(coverage.indexGaps());

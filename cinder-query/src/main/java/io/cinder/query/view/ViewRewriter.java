@@ -135,7 +135,9 @@ public final class ViewRewriter {
             PlanNode input, List<Expression> keys, List<Aggregation> calls, ExpressionBinder binder) {
         List<Candidate> candidates = new ArrayList<>();
         InputTranslation.findPaths(input).forEach(path -> addCandidates(path, candidates));
-        candidates.sort(Comparator.comparingDouble(Candidate::cost));
+        // The cost leaves out buffered rows, so new views are equal in it.
+        candidates.sort(Comparator.comparingDouble(Candidate::cost)
+                .thenComparingInt(candidate -> candidate.view().getKeyCount()));
         for (Candidate candidate : candidates) {
             try {
                 PlanNode plan = rewriteAggregate(candidate, keys, calls, binder);

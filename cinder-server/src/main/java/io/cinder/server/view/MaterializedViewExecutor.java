@@ -1,9 +1,13 @@
 package io.cinder.server.view;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TableId;
+import io.cinder.core.runtime.Futures;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.metadata.MaterializedView;
@@ -15,6 +19,7 @@ import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletVersionRanges;
 import io.cinder.protocol.metadata.ViewCoverage;
 import io.cinder.protocol.user.Privilege;
+import io.cinder.protocol.view.CloseViewGeneration;
 import io.cinder.protocol.view.CreateMaterializedView;
 import io.cinder.protocol.view.DropMaterializedView;
 import io.cinder.query.PlannedQuery;
@@ -31,10 +36,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /// Runs [MaterializedViewStatement]s. A change needs the ADMIN privilege on the base table, and a listing SELECT.
 public record MaterializedViewExecutor(QueryExecutor queries, MetadataClient metadata)
@@ -44,6 +52,8 @@ public record MaterializedViewExecutor(QueryExecutor queries, MetadataClient met
 
     /// Each node holds the text and the plan of every view.
     private static final int MAX_DEFINITION_LENGTH = 64 << 10;
+
+    private static final Duration FLUSH_POLL_INTERVAL = Duration.ofMillis(100);
 
     private record ListedView(
             TableDescriptor table,
@@ -57,6 +67,7 @@ public record MaterializedViewExecutor(QueryExecutor queries, MetadataClient met
         switch (statement) {
             case MaterializedViewStatement.Create create -> createView(create, context);
             case MaterializedViewStatement.Drop drop -> dropView(drop, context);
+            case MaterializedViewStatement.Flush flush -> flushView(flush, context);
             case MaterializedViewStatement.Show show -> {
                 return showViews(show, context);
             }
@@ -107,12 +118,57 @@ public record MaterializedViewExecutor(QueryExecutor queries, MetadataClient met
     }
 
     private static void dropView(MaterializedViewStatement.Drop drop, StatementContext context) {
-        String name = drop.view().name();
-        QualifiedName statedTable = drop.table();
+        findBaseTable(drop.view(), drop.table(), drop.ifExists(), context)
+                .ifPresent(table -> context.callCoordinator(new DropMaterializedView(
+                        UUID.randomUUID(), table.id(), drop.view().name(), drop.ifExists())));
+    }
+
+    /// Returns once no replica buffers a delta of an earlier commit.
+    private static void flushView(MaterializedViewStatement.Flush flush, StatementContext context) {
+        TableDescriptor table = findBaseTable(flush.view(), flush.table(), /* ifExists= */ false, context)
+                .orElseThrow();
+        TableId viewId =
+                table.findMaterializedView(flush.view().name()).orElseThrow().id();
+        Map<PartitionId, Long> startPositions = new HashMap<>();
+        TableSnapshot base = context.takeSnapshot(List.of(table.id())).tables().get(table.id());
+        if (base != null) {
+            base.partitions()
+                    .values()
+                    .forEach(partition -> startPositions.put(
+                            partition.descriptor().id(),
+                            Arrays.stream(partition.tabletVersions()).sum()));
+        }
+        while (closeGenerations(viewId, startPositions, context)) {
+            context.callOnEventLoop(() -> Futures.completeAfter(context.getScheduler(), FLUSH_POLL_INTERVAL));
+        }
+    }
+
+    /// Returns false if none starts before the position of its base partition.
+    private static boolean closeGenerations(
+            TableId viewId, Map<PartitionId, Long> basePositions, StatementContext context) {
+        TableSnapshot view = context.takeSnapshot(List.of(viewId)).tables().get(viewId);
+        boolean isBuffered = false;
+        for (PartitionSnapshot partition :
+                view == null ? List.<PartitionSnapshot>of() : view.partitions().values()) {
+            ViewCoverage coverage = requireNonNull(partition.descriptor().viewCoverage());
+            long position = basePositions.getOrDefault(coverage.basePartitionId(), 0L);
+            if (coverage.createSnapshot(position).hasBufferedDeltas()) {
+                context.callCoordinator(new CloseViewGeneration(
+                        partition.descriptor().tablets().getFirst().id(), position));
+                isBuffered = true;
+            }
+        }
+        return isBuffered;
+    }
+
+    /// Also checks the privilege to change the view.
+    private static Optional<TableDescriptor> findBaseTable(
+            QualifiedName view, @Nullable QualifiedName statedTable, boolean ifExists, StatementContext context) {
+        String name = view.name();
         String databaseName = context.resolveDatabaseName(
                 statedTable != null && statedTable.databaseName() != null
                         ? statedTable.databaseName()
-                        : drop.view().databaseName());
+                        : view.databaseName());
         List<TableDescriptor> tables = listTables(databaseName, context).stream()
                 .filter(table -> context.getAccount().hasAnyPrivilege(databaseName, table.getName())
                         && (statedTable == null || table.getName().equalsIgnoreCase(statedTable.name()))
@@ -123,14 +179,12 @@ public record MaterializedViewExecutor(QueryExecutor queries, MetadataClient met
                     ErrorCode.INVALID_ARGUMENT,
                     "Several tables have a materialized view '%s'; add ON and the table".formatted(name));
         }
-        if (tables.isEmpty() && !drop.ifExists()) {
+        if (tables.isEmpty() && !ifExists) {
             throw new CinderException(
                     ErrorCode.TABLE_NOT_FOUND, "Unknown materialized view '%s.%s'".formatted(databaseName, name));
         }
-        for (TableDescriptor table : tables) {
-            DdlExecutor.authorizeTable(new QualifiedName(databaseName, table.getName()), context);
-            context.callCoordinator(new DropMaterializedView(UUID.randomUUID(), table.id(), name, drop.ifExists()));
-        }
+        tables.forEach(table -> DdlExecutor.authorizeTable(new QualifiedName(databaseName, table.getName()), context));
+        return tables.stream().findFirst();
     }
 
     private static List<TableDescriptor> listTables(String databaseName, StatementContext context) {

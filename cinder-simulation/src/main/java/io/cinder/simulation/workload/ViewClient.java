@@ -7,6 +7,7 @@ import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.ddl.DdlCommand;
 import io.cinder.protocol.membership.FeatureLevel;
@@ -16,6 +17,7 @@ import io.cinder.protocol.metadata.ReadSnapshot;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.view.CloseViewGeneration;
 import io.cinder.protocol.view.CreateMaterializedView;
 import io.cinder.protocol.view.DropMaterializedView;
 import io.cinder.query.PlannedQuery;
@@ -96,6 +98,31 @@ final class ViewClient {
                 return Empty.INSTANCE;
             });
         });
+    }
+
+    /// A scenario is shorter than the age at which the leader would flush.
+    CompletableFuture<?> flushRandomPartition() {
+        return listTables()
+                .thenCompose(tables -> cluster.callLeader(new ReadSnapshot(
+                        0,
+                        0,
+                        tables.stream()
+                                .flatMap(table -> table.materializedViews().stream())
+                                .map(view -> new ReadSnapshot.KnownTable(view.id(), 0))
+                                .toList())))
+                .thenCompose(snapshot -> {
+                    List<TabletId> tabletIds = snapshot.tables().stream()
+                            .flatMap(view -> view.changedPartitions().stream())
+                            .map(partition -> requireNonNull(partition.descriptor())
+                                    .tablets()
+                                    .getFirst()
+                                    .id())
+                            .toList();
+                    return tabletIds.isEmpty()
+                            ? CompletableFuture.completedFuture(Empty.INSTANCE)
+                            : cluster.callLeader(
+                                    new CloseViewGeneration(cluster.drawElement(tabletIds), Long.MAX_VALUE));
+                });
     }
 
     CompletableFuture<?> readRandomTable() {

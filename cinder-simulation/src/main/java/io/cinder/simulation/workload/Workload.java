@@ -122,6 +122,7 @@ public final class Workload {
         views.ifPresent(client -> {
             repeatOperation(1_500, client::changeRandomView);
             repeatOperation(400, client::readRandomTable);
+            repeatOperation(2_000, client::flushRandomPartition);
         });
         corrections.ifPresent(client -> {
             repeatOperation(600, client::runRandomStep);

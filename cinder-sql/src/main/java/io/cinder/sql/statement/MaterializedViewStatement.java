@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 ///
 ///     CREATE MATERIALIZED VIEW [IF NOT EXISTS] view [DISTRIBUTED BY HASH (column, ...) [BUCKETS n]] AS query
 ///     DROP MATERIALIZED VIEW [IF EXISTS] view [ON table]
+///     FLUSH MATERIALIZED VIEW view [ON table]
 ///     SHOW MATERIALIZED VIEWS [FROM database] [filter]
 public sealed interface MaterializedViewStatement {
     /// @param hashColumnNames empty for the default distribution
@@ -18,12 +19,18 @@ public sealed interface MaterializedViewStatement {
     record Drop(QualifiedName view, @Nullable QualifiedName table, boolean ifExists)
             implements MaterializedViewStatement {}
 
+    record Flush(QualifiedName view, @Nullable QualifiedName table) implements MaterializedViewStatement {}
+
     record Show(@Nullable String databaseName, RowFilter filter) implements MaterializedViewStatement {}
 
     static Optional<MaterializedViewStatement> parseStatement(TokenCursor tokens) {
         if (tokens.accept("SHOW MATERIALIZED VIEWS")) {
             String databaseName = tokens.accept("FROM", "IN") ? tokens.parseIdentifier() : null;
             return Optional.of(new Show(databaseName, RowFilter.parse(tokens)));
+        }
+        if (tokens.accept("FLUSH MATERIALIZED VIEW")) {
+            QualifiedName view = tokens.parseQualifiedName();
+            return Optional.of(new Flush(view, tokens.accept("ON") ? tokens.parseQualifiedName() : null));
         }
         if (tokens.accept("DROP MATERIALIZED VIEW")) {
             boolean ifExists = tokens.accept("IF EXISTS");

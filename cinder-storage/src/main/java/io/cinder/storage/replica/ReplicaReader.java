@@ -1,6 +1,10 @@
 package io.cinder.storage.replica;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
+import io.cinder.protocol.metadata.ViewSnapshot;
+import io.cinder.storage.view.BufferSnapshot;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,4 +22,11 @@ public interface ReplicaReader {
     /// `VERSION_NOT_AVAILABLE` if the replica has discarded `firstVersion` after a rewrite.
     CompletableFuture<TabletSnapshot> openSnapshot(
             TabletId tabletId, long firstVersion, long version, Duration timeout);
+
+    /// Like [#openSnapshot], for the deltas that the replica of a materialized view has in memory.
+    default CompletableFuture<BufferSnapshot> openViewBuffer(
+            TabletId tabletId, ViewSnapshot snapshot, Duration timeout) {
+        return CompletableFuture.failedFuture(new CinderException(
+                ErrorCode.REPLICA_NOT_FOUND, "tabletId=%s is no replica of a view".formatted(tabletId)));
+    }
 }

@@ -8,6 +8,9 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.metadata.ViewSnapshot;
+import io.cinder.storage.view.BufferSnapshot;
+import io.cinder.storage.view.ViewBuffers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -26,6 +29,7 @@ public final class SnapshotReader implements ReplicaReader {
     private final RowsetVerifier verifier;
     private final NodeId nodeId;
     private final CatchUp catchUp;
+    private final ViewBuffers viewBuffers;
     private final SnapshotDecorator decorator;
     private final Map<TabletId, List<WaitingRead>> waitingReads = new LinkedHashMap<>();
     private boolean serving;
@@ -50,7 +54,9 @@ public final class SnapshotReader implements ReplicaReader {
             RowsetVerifier verifier,
             NodeId nodeId,
             CatchUp catchUp,
-            SnapshotDecorator decorator) {
+            SnapshotDecorator decorator,
+            ViewBuffers viewBuffers) {
+        this.viewBuffers = viewBuffers;
         this.decorator = decorator;
         this.scheduler = scheduler;
         this.replicas = replicas;
@@ -81,6 +87,12 @@ public final class SnapshotReader implements ReplicaReader {
         scheduleCatchUp(read, FIRST_CATCH_UP_DELAY.toNanos());
         catchUp.pollPublishes();
         return read.result;
+    }
+
+    @Override
+    public CompletableFuture<BufferSnapshot> openViewBuffer(
+            TabletId tabletId, ViewSnapshot snapshot, Duration timeout) {
+        return viewBuffers.openSnapshot(tabletId, snapshot, timeout);
     }
 
     private TabletSnapshot leaseSnapshot(Replica replica, long firstVersion, long version) {

@@ -43,7 +43,7 @@ public final class BucketFunction {
         return scaleHash(absorbWord(hash, 0), bucketCount);
     }
 
-    static void computeHashes(TableSchema schema, ColumnBatch batch, long[] hashes) {
+    public static void computeHashes(TableSchema schema, ColumnBatch batch, long[] hashes) {
         Arrays.fill(hashes, 0, batch.getRowCount(), 0);
         for (int columnId : schema.hashColumnIds()) {
             absorbColumn(batch.getVector(schema.getColumnIndex(columnId)), batch.getRowCount(), hashes);

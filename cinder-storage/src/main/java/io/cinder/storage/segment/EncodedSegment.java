@@ -15,6 +15,7 @@ public record EncodedSegment(
     /// A load updates a view only if the source rows of its deltas add up to all of its rows, so losing one is safe.
     ///
     /// @param sourceRowCount the base rows that `segments` aggregate, with those that the view's filter excludes
+    /// @param segments their bytes are no segments, but those of `io.cinder.storage.view.DeltaEncoder`
     public record ViewDelta(TableId viewId, int sourceRowCount, List<EncodedSegment> segments) {}
 
     public EncodedSegment(long partitionKey, int bucketIndex, int rowCount, ByteBuffer bytes) {

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 
 /// Numbers the partitions of one batch in order of first appearance.
-final class PartitionIndexer {
+public final class PartitionIndexer {
     private static final long MICROS_PER_HOUR = 3_600 * Values.MICROS_PER_SECOND;
 
     /// Calendar arithmetic is slow, so results are cached by day or hour; this covers two months of late rows.
@@ -26,7 +26,7 @@ final class PartitionIndexer {
     private final Map<Long, Integer> indexesByKey = new HashMap<>();
 
     /// Numbers the partition of all rows, and returns true, if their range shows that they have only one.
-    boolean addOnlyPartition(TableSchema schema, ColumnBatch batch) {
+    public boolean addOnlyPartition(TableSchema schema, ColumnBatch batch) {
         Partitioning partitioning = schema.partitioning();
         if (partitioning == null) {
             partitionKeys.add(Partitioning.DEFAULT_PARTITION_KEY);
@@ -43,7 +43,7 @@ final class PartitionIndexer {
     }
 
     /// Adds `partitionIndex * bucketCount` to the element of `groups` for each row of a partitioned table.
-    void addPartitionOffsets(TableSchema schema, ColumnBatch batch, long[] groups) {
+    public void addPartitionOffsets(TableSchema schema, ColumnBatch batch, long[] groups) {
         Partitioning partitioning = requireNonNull(schema.partitioning());
         LongVector vector = (LongVector) batch.getVector(schema.getColumnIndex(partitioning.columnId()));
         long[] values = vector.getValues();
@@ -66,7 +66,11 @@ final class PartitionIndexer {
         }
     }
 
-    long getPartitionKey(int partitionIndex) {
+    public int getPartitionCount() {
+        return partitionKeys.size();
+    }
+
+    public long getPartitionKey(int partitionIndex) {
         return partitionKeys.get(partitionIndex);
     }
 

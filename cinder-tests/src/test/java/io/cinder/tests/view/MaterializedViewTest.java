@@ -66,6 +66,7 @@ class MaterializedViewTest {
                             .mapToObj(
                                     id -> "%d,2027-01-01,%d,a,1\n".formatted(id, Integer.numberOfTrailingZeros(id) / 2))
                             .collect(Collectors.joining()));
+            database.flushViews();
         }
         String query = "SELECT store, NDV(id) FROM sales GROUP BY store";
         List<String> estimates = database.queryView("receipts", query);
@@ -217,6 +218,7 @@ class MaterializedViewTest {
         loadRows();
         String secret = UUID.randomUUID().toString().substring(0, 23);
         database.pushRows("sales", "secret", "9,2027-01-01,1,%s,9\n".formatted(secret));
+        database.flushViews();
         database.executeSql("DELETE FROM sales WHERE id = 9");
         database.waitUntilComplete();
         database.executeSql("DROP MATERIALIZED VIEW products");

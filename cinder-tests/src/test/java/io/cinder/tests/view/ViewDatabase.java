@@ -36,6 +36,11 @@ record ViewDatabase(TestCluster cluster, String name) {
         return String.join("\n", cluster.queryRows(name, "EXPLAIN " + sql));
     }
 
+    void flushViews() {
+        cluster.queryRows(name, "SHOW MATERIALIZED VIEWS")
+                .forEach(row -> executeSql("FLUSH MATERIALIZED VIEW " + row.substring(0, row.indexOf('|'))));
+    }
+
     void waitUntilComplete() {
         Waits.waitUntil("the views are complete", TestCluster.TIMEOUT, this::isComplete);
     }

@@ -161,6 +161,9 @@ class ViewDifferentialTest {
                         .formatted(count, addNulls(random, rank), addNulls(random, amount)));
             }
             database.pushRows("sales", "batch-" + step, csv.toString());
+            if (step % 3 == 0) {
+                database.flushViews();
+            }
             if (step == STEP_COUNT) {
                 database.executeSql("DELETE FROM sales WHERE sku = '1'");
                 database.waitUntilComplete();
@@ -175,13 +178,14 @@ class ViewDifferentialTest {
     }
 
     private void changeTable(Random random) {
-        switch (labels.isEmpty() ? -1 : random.nextInt(10)) {
+        switch (labels.isEmpty() ? -1 : random.nextInt(11)) {
             case 0, 1 ->
                 database.executeSql("DELETE FROM sales WHERE "
                         + drawElement(random, CONDITIONS).replace("s.", "") + " AND id % 3 <> 0");
             case 2 -> database.executeSql("DELETE FROM sales WHERE store = " + random.nextInt(4));
             case 3 -> database.sendSql("REVERT LOAD WHERE LABEL = '%s'".formatted(drawElement(random, labels)));
             case 4 -> database.executeSql("INSERT OVERWRITE TABLE sales SELECT * FROM sales WHERE id % 5 <> 0");
+            case 5 -> database.flushViews();
             default -> pushRows(random);
         }
     }

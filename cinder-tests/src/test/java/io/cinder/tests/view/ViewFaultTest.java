@@ -13,7 +13,7 @@ class ViewFaultTest {
     private static final String TOTALS = "SELECT store, SUM(amount) FROM sales GROUP BY store";
     private static final int STORE_COUNT = 50;
 
-    /// The table has one replica on one node, and the view one bucket on each node.
+    /// The table has one replica on one node, and the view one bucket on each node, so the kill loses deltas.
     @Test
     void loadsAndAnswersWithoutReplicaOfView() throws IOException {
         try (TestCluster cluster = TestCluster.start()) {
@@ -37,10 +37,10 @@ class ViewFaultTest {
             viewNode.kill();
             database.pushRows("sales", "during", rows);
 
-            assertThat(database.isComplete()).isFalse();
             assertThat(database.compareQuery(TOTALS)).hasSize(STORE_COUNT).allMatch(row -> row.endsWith("|2"));
 
             viewNode.launch();
+            database.flushViews();
             database.waitUntilComplete();
             assertThat(database.queryView("totals", TOTALS))
                     .hasSize(STORE_COUNT)

@@ -127,6 +127,8 @@ public final class PooledWorkers implements Workers, AutoCloseable {
     public int getParallelism(WorkClass workClass) {
         return switch (workClass) {
             case LOG_IO -> LOG_IO_THREAD_COUNT;
+            // One adds deltas, and one flushes.
+            case VIEW -> 2;
             case LOAD, DISK_LOAD, QUERY, BULK -> Math.max(2, processorCount);
             // Half of the processors stay free for the work on which a client waits.
             case BACKLOG, DISK_BACKLOG, BACKGROUND, COPY, BULK_IO -> Math.max(2, processorCount / 2);
@@ -207,7 +209,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
         String namePrefix = workClass.name().toLowerCase(Locale.ROOT) + "-";
         ThreadFactory threads = Thread.ofPlatform().daemon().name(namePrefix, 1).factory();
         int niceIncrement = switch (workClass) {
-            case LOG_IO, LOAD, DISK_LOAD -> 0;
+            case LOG_IO, LOAD, DISK_LOAD, VIEW -> 0;
             case QUERY, BACKGROUND, COPY, BULK_IO -> ThreadPriority.QUERY_NICE_INCREMENT;
             case BACKLOG, DISK_BACKLOG, BULK -> BULK_NICE_INCREMENT;
         };

@@ -1,0 +1,12 @@
+package io.cinder.protocol.view;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.rpc.Empty;
+
+/// Starts the flush of a view partition's open generation, if that starts before `position` and no flush is running.
+///
+/// @param tabletId any tablet of the partition
+@TypeId(1554)
+public record CloseViewGeneration(TabletId tabletId, long position) implements Command<Empty> {}

@@ -1,0 +1,10 @@
+package io.cinder.protocol.view;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.transaction.CommitTransaction;
+
+/// Commits the rows of a flush, and ends its generation in the same step.
+@TypeId(1558)
+public record CommitViewFlush(ViewFlush flush, CommitTransaction commit)
+        implements Command<CommitTransaction.Response> {}

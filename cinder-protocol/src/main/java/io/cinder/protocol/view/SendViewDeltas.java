@@ -1,0 +1,21 @@
+package io.cinder.protocol.view;
+
+import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.rpc.Message;
+import io.cinder.protocol.transport.TrafficClass;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/// All deltas of one load for the replicas on one node. It precedes the commit, has no response and may be lost.
+@TypeId(1550)
+public record SendViewDeltas(int clusterEpoch, List<Delta> deltas) implements Message {
+    /// @param rows in the format of `io.cinder.storage.view.DeltaLayout`
+    public record Delta(TabletId tabletId, TransactionId transactionId, ByteBuffer rows) {}
+
+    @Override
+    public TrafficClass getTrafficClass() {
+        return TrafficClass.DATA;
+    }
+}

@@ -1,0 +1,126 @@
+package io.cinder.storage.view;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/// The committed deltas of one tablet between two flushes, and their totals.
+///
+/// The event loop appends deltas and forgets old ones, and never waits. Workers add them to the totals, and read those.
+/// To read an earlier position, a worker subtracts the later deltas from the slices that it needs, and then adds them
+/// again.
+final class Generation {
+    /// The position after which its commits start.
+    final long start;
+
+    /// Guards the totals of all generations of the tablet.
+    private final Object lock;
+
+    private final SliceMap slices;
+    private final ConcurrentNavigableMap<Long, byte[]> deltasByPosition = new ConcurrentSkipListMap<>();
+    private volatile long appliedPosition;
+    private volatile long forgottenPosition;
+    private volatile long sizeBytes;
+    private volatile boolean isInvalid;
+
+    Generation(DeltaLayout layout, long start, Object lock) {
+        this.start = start;
+        this.lock = lock;
+        slices = new SliceMap(layout);
+    }
+
+    void appendDelta(long position, byte[] delta) {
+        deltasByPosition.put(position, delta);
+    }
+
+    /// Returns false, and keeps the delta, if it has not been applied yet.
+    boolean forgetDelta(long position) {
+        if (position > appliedPosition && !isInvalid) {
+            return false;
+        }
+        forgottenPosition = position;
+        deltasByPosition.remove(position);
+        return true;
+    }
+
+    boolean hasUnappliedDeltas() {
+        return !isInvalid && deltasByPosition.higherKey(appliedPosition) != null;
+    }
+
+    /// Returns the size of the totals.
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    boolean isInvalid() {
+        return isInvalid;
+    }
+
+    /// Stops applying deltas. Open snapshots can still read the totals if all were applied.
+    void discard() {
+        if (hasUnappliedDeltas()) {
+            isInvalid = true;
+        }
+    }
+
+    /// Adds the deltas through `position` to the totals. Others can read between two deltas.
+    void applyDeltas(long position) {
+        while (!isInvalid) {
+            synchronized (lock) {
+                Map.Entry<Long, byte[]> next = deltasByPosition.higherEntry(appliedPosition);
+                if (next == null || next.getKey() > position) {
+                    return;
+                }
+                addDelta(next.getValue(), 1, _ -> true);
+                appliedPosition = next.getKey();
+                sizeBytes = slices.getSizeBytes();
+            }
+        }
+    }
+
+    /// Calls `reader` under the lock, while the slices whose hashes pass `filter` have their totals at `position`.
+    /// They may have further groups with totals of 0.
+    ///
+    /// Throws `VERSION_NOT_AVAILABLE` if a later delta is forgotten.
+    <T extends @Nullable Object> T readSlices(long position, LongPredicate filter, Function<SliceMap, T> reader) {
+        applyDeltas(position);
+        synchronized (lock) {
+            List<byte[]> laterDeltas = position < appliedPosition
+                    ? List.copyOf(deltasByPosition
+                            .subMap(position, false, appliedPosition, true)
+                            .values())
+                    : List.of();
+            checkReadable(position);
+            laterDeltas.reversed().forEach(delta -> addDelta(delta, -1, filter));
+            checkReadable(Long.MAX_VALUE);
+            try {
+                return reader.apply(slices);
+            } finally {
+                laterDeltas.forEach(delta -> addDelta(delta, 1, filter));
+            }
+        }
+    }
+
+    private void checkReadable(long position) {
+        if (isInvalid || position < forgottenPosition) {
+            throw new CinderException(
+                    ErrorCode.VERSION_NOT_AVAILABLE,
+                    "The replica no longer has the totals of the materialized view at the position of this snapshot");
+        }
+    }
+
+    private void addDelta(byte[] delta, int sign, LongPredicate filter) {
+        try {
+            slices.addDelta(delta, sign, filter);
+        } catch (CinderException _) {
+            // A total has overflowed. The base rows, unlike a buffer, can keep such rows apart.
+            isInvalid = true;
+        }
+    }
+}

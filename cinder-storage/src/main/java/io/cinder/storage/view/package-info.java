@@ -1,0 +1,14 @@
+/// The recent rows of materialized views, which their replicas keep in memory.
+///
+/// A loader sends each replica the *delta* of its tablet before the commit, and waits for nothing. The replica asks the
+/// coordinators which transactions have committed, and adds their deltas to the hash tables of a *generation*. About
+/// once a minute, a *flush* loads one generation into the tablets, as an ordinary transaction. A scan reads the tablet
+/// and the later generations.
+///
+/// A replica fetches a missing delta from its peers. If that fails, or after a restart, it has a *hole*: it refuses the
+/// scans that need the generation, and asks for its flush. If every replica of a tablet has a hole, the generation is
+/// computed again from the base rows.
+@NullMarked
+package io.cinder.storage.view;
+
+import org.jspecify.annotations.NullMarked;

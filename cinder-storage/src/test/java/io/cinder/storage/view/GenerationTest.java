@@ -1,0 +1,222 @@
+package io.cinder.storage.view;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Maps;
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.memory.MemoryBudget;
+import io.cinder.core.memory.MemoryPolicy;
+import io.cinder.core.memory.MemoryShare;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.MergeFunction;
+import io.cinder.core.schema.MergeRule;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.metadata.ViewSnapshot;
+import io.cinder.storage.segment.BucketFunction;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Compares the totals and the top groups of buffered deltas with a map of the same rows.
+class GenerationTest {
+    private static final TabletId TABLET_ID = new TabletId(1);
+    private static final int STORE_COUNT = 3;
+    private static final int COUNT_COLUMN = 2;
+    private static final int SUM_COLUMN = 3;
+    private static final TableSchema SCHEMA = new TableSchema(
+                    1,
+                    List.of(
+                            new Column(0, "store", DataType.BIGINT, true),
+                            new Column(1, "sku", DataType.STRING, true),
+                            new Column(COUNT_COLUMN, "count", DataType.BIGINT, false),
+                            new Column(SUM_COLUMN, "sum", DataType.ofDecimal(38, 0), false)),
+                    List.of(0, 1),
+                    List.of(0),
+                    1,
+                    null)
+            .withMergeRule(MergeRule.aggregate(Map.of(COUNT_COLUMN, MergeFunction.SUM, SUM_COLUMN, MergeFunction.SUM)));
+    private static final DeltaLayout LAYOUT = new DeltaLayout(SCHEMA);
+
+    private record Totals(long count, BigDecimal sum) {
+        Totals add(Totals other) {
+            return new Totals(count + other.count, sum.add(other.sum));
+        }
+    }
+
+    private final SummaryCache summaries =
+            new SummaryCache(new MemoryBudget(new MemoryPolicy(1L << 30)).getPool(MemoryShare.VIEW_BUFFER), 1L << 26);
+    private final Object lock = new Object();
+
+    /// The delta at each position, from 1 on.
+    private final List<ColumnBatch> deltas = new ArrayList<>();
+
+    @Test
+    void readsEveryPositionInAnyOrder() {
+        var random = new Random(1);
+        var generation = new Generation(LAYOUT, 0, lock);
+        for (int count = 0; count < 20; count++) {
+            appendDelta(
+                    generation,
+                    random,
+                    300,
+                    () -> new BigDecimal(new BigInteger(random.nextInt(110), random)
+                            .multiply(BigInteger.valueOf(random.nextInt(-1, 2)))));
+        }
+        for (int count = 0; count < 40; count++) {
+            int position = random.nextInt(deltas.size() + 1);
+            BufferSnapshot snapshot = openSnapshot(0, position, List.of(generation));
+            assertThat(sumRows(snapshot.readRows(null, 100, _ -> {})))
+                    .isEqualTo(sumRows(deltas.subList(0, position).iterator()));
+        }
+    }
+
+    @Test
+    void refusesPositionBeforeForgottenDelta() {
+        var generation = new Generation(LAYOUT, 0, lock);
+        appendDelta(generation, new Random(1), 10, () -> BigDecimal.ONE);
+        appendDelta(generation, new Random(2), 10, () -> BigDecimal.ONE);
+        assertThat(generation.forgetDelta(1)).isFalse();
+        generation.applyDeltas(2);
+        assertThat(generation.forgetDelta(1) && generation.forgetDelta(2)).isTrue();
+
+        assertThat(openSnapshot(0, 2, List.of(generation)).readRows(null, 100, _ -> {}))
+                .hasNext();
+        assertThatThrownBy(() -> openSnapshot(0, 1, List.of(generation))
+                        .readRows(null, 100, _ -> {})
+                        .next())
+                .hasMessageContaining("no longer has the totals");
+    }
+
+    @Test
+    void becomesInvalidIfSumOverflows() {
+        var generation = new Generation(LAYOUT, 0, lock);
+        appendDelta(generation, new Random(1), 200, () -> BigDecimal.TEN.pow(37));
+        generation.applyDeltas(1);
+
+        assertThat(generation.isInvalid()).isTrue();
+    }
+
+    /// The amounts of the seeds are skewed, signed, equal, and mostly negative.
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void findsTopGroupsAcrossFlushes(int seed) {
+        var random = new Random(seed);
+        Supplier<BigDecimal> drawAmount = () -> BigDecimal.valueOf(
+                switch (seed % 4) {
+                    case 0 -> random.nextInt(500) == 0 ? 3_000 : random.nextInt(100);
+                    case 1 -> random.nextInt(-50, 100);
+                    case 2 -> 1;
+                    default -> random.nextInt(-100, 5);
+                });
+        List<Generation> generations = new ArrayList<>();
+        int hitCount = 0;
+        for (int round = 0; round < 5; round++) {
+            generations.add(new Generation(LAYOUT, deltas.size(), lock));
+            appendDelta(generations.getLast(), random, 8_000, drawAmount);
+            appendDelta(generations.getLast(), random, 2_000, drawAmount);
+            for (int count = 0; count < 6; count++) {
+                long flushedPosition = generations.get(random.nextInt(generations.size())).start;
+                hitCount +=
+                        checkTopGroups(random, (int) flushedPosition, deltas.size() - random.nextInt(2), generations)
+                                ? 1
+                                : 0;
+            }
+            if (generations.size() > 1) {
+                Generation flushed = generations.removeFirst();
+                summaries.addGeneration(TABLET_ID, flushed.start, flushed, generations.getFirst().start);
+            }
+        }
+        assertThat(hitCount).isGreaterThan(seed % 4 == 2 ? 20 : 0);
+    }
+
+    /// Returns whether the cache has answered.
+    private boolean checkTopGroups(Random random, int flushedPosition, int position, List<Generation> generations) {
+        long store = random.nextInt(1, STORE_COUNT);
+        int column = random.nextBoolean() ? COUNT_COLUMN : SUM_COLUMN;
+        int limit = random.nextInt(1, 60);
+        BufferSnapshot.TopGroupsSearch search = openSnapshot(flushedPosition, position, generations)
+                .searchTopGroups(BucketFunction.computeHash(List.of(DataType.BIGINT), List.of(store)), column, limit);
+        Optional<Iterator<ColumnBatch>> cached = search.searchCache(flushedPosition > 0);
+        Map<List<@Nullable Object>, Totals> actual = sumRows(cached.orElseGet(() -> {
+            deltas.subList(0, flushedPosition).forEach(search::addStoredRows);
+            return search.searchStoredRows().orElseThrow();
+        }));
+
+        Map<List<@Nullable Object>, Totals> all = Maps.filterKeys(
+                sumRows(deltas.subList(0, position).iterator()),
+                key -> Long.valueOf(store).equals(key.getFirst()));
+        ToLongFunction<Totals> getTotal =
+                totals -> column == COUNT_COLUMN ? totals.count() : totals.sum().longValueExact();
+        long threshold = -all.values().stream()
+                .mapToLong(totals -> -getTotal.applyAsLong(totals))
+                .sorted()
+                .skip(limit - 1L)
+                .findFirst()
+                .orElseThrow();
+        assertThat(all).containsAllEntriesOf(actual);
+        assertThat(actual)
+                .containsAllEntriesOf(Maps.filterValues(all, totals -> getTotal.applyAsLong(totals) >= threshold));
+        return cached.isPresent();
+    }
+
+    private BufferSnapshot openSnapshot(long flushedPosition, long position, List<Generation> generations) {
+        return new BufferSnapshot(
+                TABLET_ID,
+                LAYOUT,
+                new ViewSnapshot(0, flushedPosition, position),
+                List.copyOf(generations),
+                generations.getFirst().start,
+                summaries);
+    }
+
+    /// Products follow Zipf's law, and their keys have all lengths around that of a slot.
+    private void appendDelta(Generation generation, Random random, int rowCount, Supplier<BigDecimal> drawAmount) {
+        ColumnBatch rows = ColumnBatch.create(SCHEMA.getColumnTypes(), rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            long store = random.nextInt(STORE_COUNT);
+            int product = (int) Math.exp(random.nextDouble(10));
+            rows.addRow(Arrays.asList(
+                    store == 0 ? null : store,
+                    product == 7 ? null : "p".repeat(product % 20) + product,
+                    1L,
+                    drawAmount.get()));
+        }
+        deltas.add(rows);
+        generation.appendDelta(
+                deltas.size(),
+                SliceMap.padDelta(
+                        new DeltaEncoder().encodeBatch(SCHEMA, rows).getFirst().bytes()));
+    }
+
+    private static Map<List<@Nullable Object>, Totals> sumRows(Iterator<ColumnBatch> batches) {
+        Map<List<@Nullable Object>, Totals> groups = new HashMap<>();
+        batches.forEachRemaining(batch -> {
+            for (int index = 0; index < batch.getRowCount(); index++) {
+                List<@Nullable Object> row = batch.getRow(index);
+                groups.merge(
+                        row.subList(0, COUNT_COLUMN),
+                        new Totals((Long) requireNonNull(row.get(COUNT_COLUMN)), (BigDecimal)
+                                requireNonNull(row.get(SUM_COLUMN))),
+                        Totals::add);
+            }
+        });
+        return groups;
+    }
+}
