@@ -24,6 +24,8 @@ class DefectDetectionTest {
         "DELETE_RESERVED_IDS, promise=CORRECTED",
         "STALE_TABLE_NAME, promise=CORRECTED",
         "NO_VIEW_GAPS, promise=DERIVED",
+        "IGNORE_SEQUENCE, promise=DERIVED",
+        "REVERTED_ROWS_SUPERSEDE, promise=DERIVED",
         "COMMIT_FIRST_TABLE_ONLY, promise=ATOMIC",
         "UNSHIFTED_REWRITE, promise=NO_GAP",
         // A replica never answers without a lost version, so lost data shows as a read that cannot succeed.

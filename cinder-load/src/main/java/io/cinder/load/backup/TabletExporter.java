@@ -16,6 +16,7 @@ import io.cinder.protocol.backup.BackupTask;
 import io.cinder.protocol.backup.RestoredTransactionIds;
 import io.cinder.protocol.fileload.FileTaskResult.FilesCopied;
 import io.cinder.storage.purge.RemovedRowFinder;
+import io.cinder.storage.replica.ErasedSnapshotException;
 import io.cinder.storage.replica.SnapshotScope;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.DeleteVector;
@@ -223,11 +224,7 @@ final class TabletExporter {
     private void readSegments(VersionSet versions, Consumer<SegmentSelection> reader) {
         long snapshotPosition = SnapshotPositions.computePosition(
                 task.snapshot().cluster().epoch(), task.snapshot().logIndex());
-        // A late change with a lower sequence must not bring a deleted key back after a restore either.
-        boolean includesTombstones =
-                task.schema().isKeyTable() && task.schema().getReplaceColumns().sequenceColumnId() != null;
-        var scope = new SnapshotScope(task.removals(), snapshotPosition, includesTombstones);
-        for (SegmentSelection selection : snapshot.openVisibleSegments(scope, List.of(), _ -> {})) {
+        for (SegmentSelection selection : openSegments(snapshotPosition)) {
             if (selection.segment().getMinSnapshot() > snapshotPosition) {
                 throw new CinderException(
                         ErrorCode.QUERY_CANCELLED,
@@ -246,6 +243,18 @@ final class TabletExporter {
                 }
                 throw failure;
             }
+        }
+    }
+
+    private List<SegmentSelection> openSegments(long snapshotPosition) {
+        // A late change with a lower sequence must not bring a deleted key back after a restore either.
+        boolean includesTombstones =
+                task.schema().isKeyTable() && task.schema().getReplaceColumns().sequenceColumnId() != null;
+        try {
+            return snapshot.openVisibleSegments(
+                    new SnapshotScope(task.removals(), snapshotPosition, includesTombstones), List.of(), _ -> {});
+        } catch (ErasedSnapshotException failure) {
+            throw new CinderException(ErrorCode.QUERY_CANCELLED, failure.getMessage());
         }
     }
 

@@ -32,6 +32,12 @@ public enum Defect {
     /// A rewrite gives its rows the wrong versions.
     UNSHIFTED_REWRITE,
 
+    /// The last change of a key wins, whatever its sequence.
+    IGNORE_SEQUENCE,
+
+    /// The rows of a reverted load still supersede others.
+    REVERTED_ROWS_SUPERSEDE,
+
     /// The segment log acknowledges without a sync.
     NO_FSYNC;
 
@@ -99,6 +105,21 @@ public enum Defect {
                         "io.cinder.load.rewrite.RewriteAttempt",
                         ClassPatch.replaceCalls(
                                 "getVersionShift", (code, _) -> code.pop().lconst_0()));
+            case IGNORE_SEQUENCE ->
+                Map.of(
+                        "io.cinder.storage.segment.KeyPage",
+                        ClassPatch.replaceResult("hasSequence", CodeBuilder::iconst_0));
+            case REVERTED_ROWS_SUPERSEDE ->
+                Map.of(
+                        "io.cinder.storage.key.KeyView",
+                        ClassPatch.replaceCalls(
+                                "findRevertedVersions",
+                                (code, call) -> code.pop()
+                                        .invokevirtual(
+                                                call.owner().asSymbol(),
+                                                "getErasedReverts",
+                                                MethodTypeDesc.of(
+                                                        call.typeSymbol().returnType()))));
             case NO_FSYNC ->
                 Map.of("io.cinder.storage.log.SegmentLog", ClassPatch.replaceCalls("sync", (code, _) -> code.pop()));
         };

@@ -54,10 +54,13 @@ final class BackupClient {
                 cluster.createRequestId(), createSpec(snapshotName), manifest.withTables(List.of(table))));
     }
 
-    /// Completes when the job that was submitted last has ended.
+    /// Completes when the last job of this client has ended.
     CompletableFuture<BackupJobStatus> awaitLastJob() {
         return cluster.callLeader(new ListBackupJobs())
-                .thenApply(response -> response.jobs().getLast())
+                .thenApply(response -> response.jobs().reversed().stream()
+                        .filter(job -> job.spec().repositoryName().equals(repository.name()))
+                        .findFirst()
+                        .orElseThrow())
                 .thenCompose(job -> job.state() == BackupJobStatus.State.RUNNING
                         ? Futures.completeAfter(cluster.getClientScheduler(), POLL_INTERVAL)
                                 .thenCompose(_ -> awaitLastJob())

@@ -5,22 +5,17 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.backup.BackupJobStatus;
 import io.cinder.protocol.correction.DeleteRows;
-import io.cinder.protocol.correction.EarlierSnapshots;
 import io.cinder.protocol.correction.RevertLoads;
-import io.cinder.protocol.correction.SnapshotPoint;
 import io.cinder.protocol.correction.TablePurge;
 import io.cinder.protocol.metadata.ReadSnapshot;
 import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.query.plan.RowPredicates;
-import io.cinder.server.NodeServices;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedNode;
 import io.cinder.sql.expression.Expression;
@@ -39,15 +34,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Loads, reverts, deletes and purges in its own table, one step at a time, so its rows after each step are known.
-/// Concurrent reads must return one of those states, and the same one when they are repeated as an earlier snapshot.
+/// A [SnapshotHistory] checks the concurrent reads.
 ///
 /// Its backups run beside its next steps. It later restores each one, and continues in the restored table.
 final class CorrectionClient {
     private static final int MAX_ROW_COUNT = 8;
     private static final Duration PURGE_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
-
-    private record Observation(TableId tableId, long logIndex, Multiset<Payload.Row> rows) {}
 
     private record Backup(String name, Multiset<Payload.Row> rows, int payloadCount, int deleteCount) {}
 
@@ -57,19 +49,17 @@ final class CorrectionClient {
     private final BackupClient backups;
     private final List<Payload> payloads = new ArrayList<>();
     private final List<DeleteRows> deletes = new ArrayList<>();
-    private final List<Observation> observations = new ArrayList<>();
 
-    /// The rows after each number of steps. The last step may be running.
-    private final List<Multiset<Payload.Row>> states = new ArrayList<>(List.of(ImmutableMultiset.of()));
+    private final SnapshotHistory history;
 
     private TableAdministrator.Table table;
     private @Nullable Backup unrestoredBackup;
-    private int finishedStepCount;
 
     CorrectionClient(SimulatedCluster cluster, TableAdministrator administrator) {
         this.cluster = cluster;
         this.random = cluster.getSimulation().getRandom();
         this.administrator = administrator;
+        this.history = new SnapshotHistory(cluster, PromiseViolation.Promise.CORRECTED);
         this.backups = new BackupClient(cluster);
         this.table = cluster.getSimulation().await(administrator.createTable());
     }
@@ -84,61 +74,12 @@ final class CorrectionClient {
             case 10 -> unrestoredBackup == null ? startBackup() : restoreBackup(unrestoredBackup);
             default -> pushPayload();
         };
-        return step.thenRun(() -> finishedStepCount = states.size() - 1);
+        return step.thenRun(history::finishStep);
     }
 
     /// Reads the current snapshot, or that of an earlier read, from the replicas with one number.
     CompletableFuture<?> readRandomSnapshot() {
-        int firstStateIndex = finishedStepCount;
-        int replicaNumber = random.nextInt(TableAdministrator.REPLICA_COUNT);
-        Observation earlier = observations.isEmpty() || random.nextBoolean() ? null : cluster.drawElement(observations);
-        TableId tableId = earlier == null ? table.id() : earlier.tableId();
-        var finished = new CompletableFuture<Void>();
-        cluster.getClientScheduler().schedule(READ_TIMEOUT, () -> finished.complete(null));
-        Futures.addCallback(
-                cluster.drawElement(cluster.getNodes())
-                        .submitRequest(node -> readSnapshot(node, tableId, earlier, replicaNumber)),
-                cluster.getClientScheduler(),
-                observation -> {
-                    checkRows(
-                            observation,
-                            earlier == null ? states.subList(firstStateIndex, states.size()) : List.of(earlier.rows()));
-                    observations.add(observation);
-                    finished.complete(null);
-                },
-                failure -> {
-                    if (!failure.getCode().isRetryable()
-                            && !(earlier != null && failure.getMessage().contains("precedes the"))) {
-                        Workload.failSimulation(failure);
-                    }
-                    finished.complete(null);
-                });
-        return finished;
-    }
-
-    private CompletableFuture<Observation> readSnapshot(
-            NodeServices node, TableId tableId, @Nullable Observation earlier, int replicaNumber) {
-        var history = new EarlierSnapshots(node.context().coordinator(), TableRead.STEP_TIMEOUT);
-        return node.context()
-                .metadata()
-                .takeSnapshot(List.of(tableId), TableRead.STEP_TIMEOUT)
-                .thenApply(snapshot -> Optional.ofNullable(snapshot.tables().get(tableId))
-                        .orElseThrow(() -> new CinderException(ErrorCode.TIMEOUT, "The read outlasted its table")))
-                .thenCompose(current -> earlier == null
-                        ? CompletableFuture.completedFuture(current)
-                        : history.readSnapshot(current, new SnapshotPoint.AtIndex(earlier.logIndex())))
-                .thenCompose(snapshot -> RoutedScan.scanTable(node, snapshot, replicaNumber)
-                        .thenApply(
-                                rows -> new Observation(tableId, snapshot.logIndex(), ImmutableMultiset.copyOf(rows))));
-    }
-
-    private void checkRows(Observation observation, List<Multiset<Payload.Row>> expectedStates) {
-        if (!expectedStates.contains(observation.rows())) {
-            throw new PromiseViolation(
-                    PromiseViolation.Promise.CORRECTED,
-                    "table=%s returned %s, expected one of %s"
-                            .formatted(table.model().getName(), observation, expectedStates));
-        }
+        return history.readRandomSnapshot(table.id());
     }
 
     CompletableFuture<?> pushPayload() {
@@ -148,13 +89,13 @@ final class CorrectionClient {
                 1 + random.nextInt(MAX_ROW_COUNT));
         payloads.add(payload);
         addState(Stream.concat(
-                states.getLast().stream(),
+                history.getLastState().stream(),
                 IntStream.range(0, payload.rowCount()).mapToObj(payload::createRow)));
         return new RetryingPush(cluster, table.model(), payload).start();
     }
 
     private CompletableFuture<?> revertLoad(Payload payload) {
-        addState(states.getLast().stream().filter(row -> row.payloadId() != payload.id()));
+        addState(history.getLastState().stream().filter(row -> row.payloadId() != payload.id()));
         return cluster.callLeader(new ReadSnapshot(0, 0, List.of()))
                 .thenApply(snapshot -> requireNonNull(snapshot.catalog())
                         .getDatabase(Workload.DATABASE)
@@ -169,7 +110,7 @@ final class CorrectionClient {
     }
 
     CompletableFuture<?> deleteRows(int rowIndex) {
-        addState(states.getLast().stream().filter(row -> row.rowIndex() != rowIndex));
+        addState(history.getLastState().stream().filter(row -> row.rowIndex() != rowIndex));
         Expression condition = new ExpressionBinder(ZoneOffset.UTC, Instant.EPOCH, ExpressionBinder.Mode.QUERY)
                 .bindCall(
                         "=",
@@ -195,7 +136,10 @@ final class CorrectionClient {
 
     private CompletableFuture<?> startBackup() {
         unrestoredBackup = new Backup(
-                "restored_" + Long.toHexString(random.nextLong()), states.getLast(), payloads.size(), deletes.size());
+                "restored_" + Long.toHexString(random.nextLong()),
+                history.getLastState(),
+                payloads.size(),
+                deletes.size());
         return backups.submitBackup(unrestoredBackup.name(), table.id());
     }
 
@@ -206,7 +150,7 @@ final class CorrectionClient {
                 return CompletableFuture.allOf();
             }
             checkFinished(job, backup);
-            states.add(backup.rows());
+            history.addState(backup.rows());
             payloads.subList(backup.payloadCount(), payloads.size()).clear();
             deletes.subList(backup.deleteCount(), deletes.size()).clear();
             return backups.submitRestore(backup.name(), backup.name())
@@ -246,9 +190,7 @@ final class CorrectionClient {
                                 table.id(),
                                 cluster.drawElement(cluster.getNodes()),
                                 (_, _, _) -> {},
-                                rows -> checkRows(
-                                        new Observation(table.id(), 0, ImmutableMultiset.copyOf(rows)),
-                                        List.of(states.getLast())))
+                                rows -> history.checkLastState(table.id(), rows))
                         .readReplicas(tablet -> tablet.replicaNodeIds().get(replicaNumber))))
                 .flatMap(Optional::stream)
                 .findFirst();
@@ -256,11 +198,17 @@ final class CorrectionClient {
 
     /// Returns whether the purge has finished within `timeout`, which any fault can prevent.
     CompletableFuture<Boolean> startPurge(SimulatedNode driver, Duration timeout) {
+        return purgeTable(cluster, table.id(), driver, timeout);
+    }
+
+    /// See [#startPurge].
+    static CompletableFuture<Boolean> purgeTable(
+            SimulatedCluster cluster, TableId tableId, SimulatedNode driver, Duration timeout) {
         var finished = new CompletableFuture<Boolean>();
         cluster.getClientScheduler().schedule(timeout, () -> finished.complete(false));
         Futures.addCallback(
                 driver.submitRequest(node -> {
-                    var purge = new TablePurge(node.context(), table.id());
+                    var purge = new TablePurge(node.context(), tableId);
                     node.context().environment().scheduler().schedule(timeout, purge::cancel);
                     return purge.purgeTable();
                 }),
@@ -271,6 +219,6 @@ final class CorrectionClient {
     }
 
     private void addState(Stream<Payload.Row> rows) {
-        states.add(rows.collect(ImmutableMultiset.toImmutableMultiset()));
+        history.addState(rows.collect(ImmutableMultiset.toImmutableMultiset()));
     }
 }

@@ -57,7 +57,7 @@ final class RoutedScan {
         for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
             rows.add(Payload.Row.decodeRow(batch::getVector, rowIndex));
             for (int columnIndex = Payload.COLUMNS.size();
-                    columnIndex < schema.columns().size();
+                    columnIndex < schema.getVisibleColumns().size();
                     columnIndex++) {
                 checkDefault(
                         schema.columns().get(columnIndex),

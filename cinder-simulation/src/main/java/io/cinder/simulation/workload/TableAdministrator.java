@@ -199,13 +199,14 @@ final class TableAdministrator {
                                 REPLICA_COUNT,
                                 Map.of(
                                         TableDefinition.SHARED_TABLETS_PROPERTY,
-                                        String.valueOf(random.nextBoolean() || sharesAllTablets))),
+                                        String.valueOf(
+                                                (random.nextBoolean() || sharesAllTablets) && !schema.isKeyTable()))),
                         false))
                 .thenCompose(_ -> readCatalog())
                 .thenApply(catalog -> catalog.getTable(Workload.DATABASE, name));
     }
 
-    private CompletableFuture<Catalog> readCatalog() {
+    CompletableFuture<Catalog> readCatalog() {
         return cluster.callLeader(new ReadSnapshot(0, 0, List.of()))
                 .thenApply(snapshot -> requireNonNull(snapshot.catalog()));
     }

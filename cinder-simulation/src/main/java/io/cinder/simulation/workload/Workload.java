@@ -29,6 +29,7 @@ public final class Workload {
     private static final int SEEDS_PER_CATALOG_CLIENT = 3;
     private static final int SEEDS_PER_RECEIPT_CLIENT = 4;
     private static final int SEEDS_PER_VIEW_CLIENT = 4;
+    private static final int SEEDS_PER_KEY_TABLE_CLIENT = 4;
     private static final int MAX_ROW_COUNT = 40;
     private static final int RECENT_PAYLOAD_COUNT = 20;
     private static final double REPEAT_PROBABILITY = 0.15;
@@ -52,6 +53,7 @@ public final class Workload {
     private Optional<CorrectionClient> corrections = Optional.empty();
     private Optional<CatalogClient> catalogChanges = Optional.empty();
     private Optional<ReceiptClient> receipts = Optional.empty();
+    private Optional<KeyTableClient> keyChanges = Optional.empty();
     private int stopCount;
     private int runningOperationCount;
     private int labelCount;
@@ -91,6 +93,9 @@ public final class Workload {
         if (simulation.getSeed() % SEEDS_PER_RECEIPT_CLIENT == 1) {
             receipts = Optional.of(new ReceiptClient(cluster, administrator));
         }
+        if (simulation.getSeed() % SEEDS_PER_KEY_TABLE_CLIENT == 2) {
+            keyChanges = Optional.of(new KeyTableClient(cluster, administrator));
+        }
         if (topic.isPresent()) {
             var schema = new TableSchema(1, Payload.COLUMNS, List.of(1), List.of(1), 2, null);
             var client = new RoutineLoadClient(
@@ -124,6 +129,11 @@ public final class Workload {
             repeatOperation(400, client::readRandomTable);
             repeatOperation(2_000, client::flushRandomPartition);
         });
+        keyChanges.ifPresent(client -> {
+            repeatOperation(100, client::runRandomStep);
+            repeatOperation(300, client::readRandomSnapshot);
+            repeatOperation(300, client::readRandomSnapshot);
+        });
         corrections.ifPresent(client -> {
             repeatOperation(600, client::runRandomStep);
             repeatOperation(600, client::readRandomSnapshot);
@@ -153,6 +163,7 @@ public final class Workload {
         administrator.adoptRecoveredState();
         catalogChanges = catalogChanges.map(_ -> new CatalogClient(cluster, administrator));
         receipts = receipts.map(_ -> new ReceiptClient(cluster, administrator));
+        keyChanges = keyChanges.map(_ -> new KeyTableClient(cluster, administrator));
         corrections = corrections.map(_ -> createCorrectionClient());
         TableModel kept = administrator.getTables().getFirst().model();
         sentPayloads.removeIf(sent -> !sent.table().getName().equals(kept.getName()));
@@ -168,7 +179,9 @@ public final class Workload {
     }
 
     public Optional<String> findUnerasedRows() {
-        return corrections.flatMap(CorrectionClient::findUnerasedRows);
+        return corrections
+                .flatMap(CorrectionClient::findUnerasedRows)
+                .or(() -> keyChanges.flatMap(KeyTableClient::purgeAndReadAllReplicas));
     }
 
     public Optional<String> findIncompleteView() {

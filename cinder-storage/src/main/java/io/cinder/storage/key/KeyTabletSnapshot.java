@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Workers;
 import io.cinder.protocol.metadata.TransactionSet;
+import io.cinder.storage.replica.ErasedSnapshotException;
 import io.cinder.storage.replica.SnapshotScope;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.KeyRange;
@@ -29,10 +30,7 @@ record KeyTabletSnapshot(KeyTablet tablet, TabletSnapshot lease, TabletSegments 
             List<KeySegment> opened = segments.openSegments(version);
             // An erased row may have superseded one of any segment, so no row may be returned before this check.
             if (opened.stream().anyMatch(segment -> segment.getSegment().getMinSnapshot() > scope.position())) {
-                throw new CinderException(
-                        ErrorCode.VERSION_NOT_AVAILABLE,
-                        "The snapshot has left the history, and tabletId=%s has erased its superseded rows"
-                                .formatted(tablet.getReplica().getTabletId()));
+                throw new ErasedSnapshotException(tablet.getReplica().getTabletId());
             }
             TransactionSet reverts = tablet.shareReverts(scope.getReverts(), scope.position());
             return tablet.createView(opened, version, reverts).selectWinners(scope.includesTombstones());
