@@ -151,7 +151,7 @@ public final class DeleteCache {
             return CompletableFuture.completedFuture(deletes);
         }
         if (!table.pendingRead.isDone()) {
-            return table.pendingRead.thenComposeAsync(_ -> loadRange(range), environment.scheduler());
+            return table.pendingRead.thenCompose(_ -> loadRange(range));
         }
         Copy known = table.current;
         CompletableFuture<@Nullable RemovalList> read = environment
