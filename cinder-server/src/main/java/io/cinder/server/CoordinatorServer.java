@@ -135,7 +135,7 @@ public final class CoordinatorServer {
                 store,
                 coordinator.getStateMachine(),
                 new GroupSettings(options.name, options.coordinators),
-                ConsensusConfig.DEFAULT,
+                ConsensusConfig.forHeap(Runtime.getRuntime().maxMemory()),
                 process.registry);
         coordinator.start(log);
         log.start();

@@ -210,8 +210,8 @@ final class EntryLog implements Closeable {
 
     @Override
     public void close() throws IOException {
-// A worker may still be syncing it, and its end must not write to the closed file.
-unsyncedBlock = null;
+        // A worker may still be syncing it, and its end must not write to the closed file.
+        unsyncedBlock = null;
         if (file != null) {
             file.close();
         }

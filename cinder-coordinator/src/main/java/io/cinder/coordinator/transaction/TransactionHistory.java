@@ -20,6 +20,7 @@ import io.cinder.protocol.backup.CommitKind;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.correction.EraseLoadErrors;
 import io.cinder.protocol.correction.ScanLabels;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.LabelState;
@@ -53,6 +54,11 @@ public final class TransactionHistory {
     /// Deletes the records with IDs up to `throughId`, which were all closed before this command was planned.
     @TypeId(208)
     record ExpireHistory(long throughId, long maxCloseLogTimeMillis) implements Command<Empty> {}
+
+    /// Deletes the oldest records below `endId`, up to `maxCount` or the first that closed after the time. The leader
+    /// then need not read them to plan the command. It requires [Feature#PUSH_BATCHES].
+    @TypeId(1501)
+    record ExpireHistoryPage(long endId, long maxCloseLogTimeMillis, int maxCount) implements Command<Empty> {}
 
     /// Ends the retention period of closed two-phase transactions.
     @TypeId(164)
@@ -93,6 +99,7 @@ public final class TransactionHistory {
         expiryLogTime = store.openCounter("historyExpiryLogTime");
         openTransactions.addCloseListener(this::addRecord);
         handlers.addInternalCommand(ExpireHistory.class, this::expireRecords);
+        handlers.addInternalCommand(ExpireHistoryPage.class, this::expirePage);
         handlers.addInternalCommand(
                 ExpireTwoPhaseHistory.class, command -> command.ids().forEach(this::expireTwoPhaseRecord));
         labels.addDeleteListener(id -> records.findValue(id.value()).ifPresent(this::deleteIfUnreferenced));
@@ -105,28 +112,39 @@ public final class TransactionHistory {
                 expiredCloseTime.getValue(),
                 maxCloseLogTimeMillis + 1,
                 closure -> twoPhaseIds.add(closure.id()) && twoPhaseIds.size() < MAX_EXPIRED_PER_PASS);
-        List<TransactionId> expiredIds = listExpiredIds(maxCloseLogTimeMillis);
+        long startId = expiredThroughId.getValue() + 1;
+        long endId = openTransactions.getFirstUnclosedId(TransactionHistory::expiresByCloseTime);
+        boolean hasPages = Feature.PUSH_BATCHES.isEnabled(store.getFeatureLevel());
+        List<TransactionRecord> expired =
+                listExpired(startId, endId, maxCloseLogTimeMillis, hasPages ? 1 : MAX_EXPIRED_PER_PASS);
         var commands = new ArrayList<Command<?>>();
-        if (!expiredIds.isEmpty()) {
-            commands.add(new ExpireHistory(expiredIds.getLast().value(), maxCloseLogTimeMillis));
+        boolean isFull = Math.max(expired.size(), twoPhaseIds.size()) == MAX_EXPIRED_PER_PASS;
+        if (!expired.isEmpty()) {
+            long lastId = expired.getLast().id().value();
+            commands.add(
+                    hasPages
+                            ? new ExpireHistoryPage(endId, maxCloseLogTimeMillis, MAX_EXPIRED_PER_PASS)
+                            : new ExpireHistory(lastId, maxCloseLogTimeMillis));
+            isFull |= hasPages
+                    && !listExpired(lastId + MAX_EXPIRED_PER_PASS, endId, maxCloseLogTimeMillis, 1)
+                            .isEmpty();
         }
         if (!twoPhaseIds.isEmpty()) {
             commands.add(new ExpireTwoPhaseHistory(twoPhaseIds));
         }
-        return new LeaderTask.Page(commands, Math.max(expiredIds.size(), twoPhaseIds.size()) == MAX_EXPIRED_PER_PASS);
+        return new LeaderTask.Page(commands, isFull);
     }
 
-    private List<TransactionId> listExpiredIds(long maxCloseLogTimeMillis) {
-        long endId = openTransactions.getFirstUnclosedId(TransactionHistory::expiresByCloseTime);
-        var expiredIds = new ArrayList<TransactionId>();
-        records.scanValues(expiredThroughId.getValue() + 1, endId, closed -> {
-            if (closed.closeLogTimeMillis() > maxCloseLogTimeMillis) {
-                return false;
-            }
-            expiredIds.add(closed.record().id());
-            return expiredIds.size() < MAX_EXPIRED_PER_PASS;
-        });
-        return expiredIds;
+    /// Returns the records from `startId` on, up to the first that closed after `maxCloseLogTimeMillis`.
+    private List<TransactionRecord> listExpired(long startId, long endId, long maxCloseLogTimeMillis, int maxCount) {
+        var expired = new ArrayList<TransactionRecord>();
+        records.scanValues(
+                startId,
+                endId,
+                closed -> closed.closeLogTimeMillis() <= maxCloseLogTimeMillis
+                        && expired.add(closed.record())
+                        && expired.size() < maxCount);
+        return expired;
     }
 
     /// Erases the table's abort reasons in one page of records, and returns the start of the next page, if there is
@@ -272,16 +290,31 @@ public final class TransactionHistory {
         findIndexKey(record).ifPresent(key -> labelIndex.putValue(key, record.id()));
     }
 
+    private void expirePage(ExpireHistoryPage command) {
+        List<TransactionRecord> expired = listExpired(
+                expiredThroughId.getValue() + 1, command.endId(), command.maxCloseLogTimeMillis(), command.maxCount());
+        if (!expired.isEmpty()) {
+            deleteExpired(expired, expired.getLast().id().value(), command.maxCloseLogTimeMillis());
+        }
+    }
+
     private void expireRecords(ExpireHistory command) {
-        records.scanValues(expiredThroughId.getValue() + 1, command.throughId() + 1, closed -> {
-            if (!expiresByCloseTime(closed.record())) {
-                deleteRecord(closed.record());
+        deleteExpired(
+                listExpired(
+                        expiredThroughId.getValue() + 1, command.throughId() + 1, Long.MAX_VALUE, Integer.MAX_VALUE),
+                command.throughId(),
+                command.maxCloseLogTimeMillis());
+    }
+
+    private void deleteExpired(List<TransactionRecord> expired, long throughId, long maxCloseLogTimeMillis) {
+        for (TransactionRecord record : expired) {
+            if (!expiresByCloseTime(record)) {
+                deleteRecord(record);
             }
-            return true;
-        });
-        expiredThroughId.advanceTo(command.throughId());
+        }
+        expiredThroughId.advanceTo(throughId);
         if (store.getFeatureLevel() >= FeatureLevel.LEVEL_2) {
-            expiryLogTime.advanceTo(command.maxCloseLogTimeMillis());
+            expiryLogTime.advanceTo(maxCloseLogTimeMillis);
         }
     }
 

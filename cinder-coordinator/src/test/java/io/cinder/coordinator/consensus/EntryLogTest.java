@@ -1,12 +1,12 @@
 package io.cinder.coordinator.consensus;
 
-import java.io.IOException;
-import io.cinder.core.runtime.system.LocalDisk;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.runtime.system.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class EntryLogTest {
     @TempDir

@@ -45,8 +45,8 @@ public enum Feature {
     /// A node's files `data/N.pack`, and packs in checkpoints and in repairs.
     PACK_FILES(FeatureLevel.LEVEL_4, "A pack file"),
 
-    /// The message `PushBatch`; one version change per log entry, with the records of its partitions in batches;
-    /// `isOnePhase` of label records; and `PARTITION_POSITION` records of routine loads.
+    /// `PushBatch` and `ExpireHistoryPage`; one version change per log entry, with the records of its partitions in
+    /// batches; `isOnePhase` of label records; and `PARTITION_POSITION` records of routine loads.
     PUSH_BATCHES(FeatureLevel.LEVEL_4, "A batch of requests"),
 
     /// Connections of the traffic class `QUERY`, and the messages `ScanRequest.GetBacklog` and `GetPushSpeed`.
