@@ -31,7 +31,6 @@ import io.cinder.server.memory.MemoryMetrics;
 import io.cinder.server.security.Authenticator;
 import io.cinder.server.security.CachingAccountDirectory;
 import io.cinder.server.security.LoginLimiter;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -222,8 +221,7 @@ final class ServerProcess {
 
     @Nullable
     Supplier<SSLSocketFactory> getTlsSocketFactory() {
-        return tls.<Supplier<SSLSocketFactory>>map(files ->
-                        () -> ((JdkSslContext) files.serverContext()).context().getSocketFactory())
+        return tls.<Supplier<SSLSocketFactory>>map(files -> files::getSocketFactory)
                 .orElse(null);
     }
 

@@ -7,7 +7,10 @@ import com.google.common.io.Files;
 import io.cinder.protocol.transport.PeerCertificates;
 import io.cinder.protocol.transport.TransportConfig;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
+import javax.net.ssl.SSLSocketFactory;
+import java.security.interfaces.ECPublicKey;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -46,10 +49,12 @@ public final class TlsFiles implements TransportConfig.Tls {
     /// Leaves room for a renewal after two thirds of the lifetime, which is common, also for a certificate of one day.
     private static final int WARNING_LIFETIME_DIVISOR = 5;
 
-    private static final Duration MAX_WARNING_PERIOD = Duration.ofDays(14);
+    private static final int MAX_BORINGSSL_CURVE_BITS = 384;
+
+ private static final Duration MAX_WARNING_PERIOD = Duration.ofDays(14);
 
     /// @param firstExpiring of the certificates in the chain
-    private record Contexts(SslContext server, SslContext acceptor, SslContext client, X509Certificate firstExpiring) {
+    private record Contexts(SSLSocketFactory socketFactory, SslContext server, SslContext acceptor, SslContext client, X509Certificate firstExpiring) {
         Instant getExpiryTime() {
             return firstExpiring.getNotAfter().toInstant();
         }
@@ -102,6 +107,11 @@ public final class TlsFiles implements TransportConfig.Tls {
     @Override
     public SslContext clientContext() {
         return contexts.client();
+    }
+
+    /// Returns the factory for the blocking sockets of the MySQL port.
+    public SSLSocketFactory getSocketFactory() {
+        return contexts.socketFactory();
     }
 
     /// Without TLS, the gauges show a certificate that never expires.
@@ -184,9 +194,12 @@ public final class TlsFiles implements TransportConfig.Tls {
                             .formatted(certificateFile, keyFile, failure.getMessage()),
                     failure);
         }
-        return new Contexts(
+        // Internal connections keep the JDK, because BoringSSL refuses the other kinds of key in a peer too.
+ SslProvider provider = suitsBoringSsl(chain[0].getPublicKey()) ? SslContext.defaultServerProvider() : SslProvider.JDK;
+        var socketContext = (JdkSslContext) SslContextBuilder.forServer(key, chain).sslProvider(SslProvider.JDK).build();
+        return new Contexts(socketContext.context().getSocketFactory(),
                 SslContextBuilder.forServer(key, chain)
-                        .sslProvider(SslProvider.JDK)
+                        .sslProvider(provider)
                         .build(),
                 SslContextBuilder.forServer(key, chain)
                         .sslProvider(SslProvider.JDK)
@@ -200,6 +213,12 @@ public final class TlsFiles implements TransportConfig.Tls {
                         .endpointIdentificationAlgorithm("HTTPS")
                         .build(),
                 Collections.min(Arrays.asList(chain), Comparator.comparing(X509Certificate::getNotAfter)));
+    }
+
+    /// BoringSSL is Netty's default where its library loads. Through Netty, it supports only the common kinds of key.
+    private static boolean suitsBoringSsl(PublicKey key) {
+        return key.getAlgorithm().equals("RSA")
+                || (key instanceof ECPublicKey curveKey && curveKey.getParams().getOrder().bitLength() <= MAX_BORINGSSL_CURVE_BITS);
     }
 
     /// A renewal replaces the two files one after the other, and a context with half of it would fail each handshake.
