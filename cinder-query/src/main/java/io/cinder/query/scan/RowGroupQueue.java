@@ -183,7 +183,7 @@ final class RowGroupQueue {
             }
             if (selections == null) {
                 selections = source.snapshot()
-                        .openVisibleSegments(selector.getScope(), selector.getRanges(), footerMemory::addBytes);
+                        .openVisibleSegments(selector.getScope(), selector.listRanges(), footerMemory::addBytes);
                 segments = selector.orderByAge(cache.openTablet(source.request().tabletId(), selections));
                 selections = selector.orderByAge(selections);
                 selections =

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Excludes row groups by a segment's bounds and hash index, without reading a chunk. Thread-safe.
@@ -35,8 +36,12 @@ final class RowGroupSelector {
                 .toList();
     }
 
-    List<KeyRange> getRanges() {
-        return ranges;
+    /// Returns ranges outside of which no row is needed any more.
+    List<KeyRange> listRanges() {
+        Optional<KeyRange> topRange = topValues == null ? Optional.empty() : topValues.findAcceptedRange();
+        return topRange.isEmpty()
+                ? ranges
+                : Stream.concat(ranges.stream(), topRange.stream()).toList();
     }
 
     @Nullable

@@ -12,10 +12,12 @@ import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.TypeRules;
 import io.cinder.storage.segment.ColumnBounds;
 import io.cinder.storage.segment.ColumnChunk;
+import io.cinder.storage.segment.KeyRange;
 import io.cinder.storage.segment.Segment;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +89,18 @@ final class TopValueFilter {
     /// Returns whether the newest rows are likely to be the best, as for times and sequence numbers.
     boolean prefersNewestRows() {
         return key.descending();
+    }
+
+    /// Returns the values that may still reach the result, unless a NULL may too.
+    Optional<KeyRange> findAcceptedRange() {
+        Long threshold = thresholdRank;
+        if (threshold == null || (key.nullsFirst() && column.nullable())) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                key.descending()
+                        ? KeyRange.ofLongs(column.id(), computeRank(threshold), Long.MAX_VALUE)
+                        : KeyRange.ofLongs(column.id(), Long.MIN_VALUE, threshold));
     }
 
     boolean acceptsSegment(Segment segment) {

@@ -9,8 +9,6 @@ import io.cinder.protocol.transport.TransportConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
-import javax.net.ssl.SSLSocketFactory;
-import java.security.interfaces.ECPublicKey;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -24,6 +22,7 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.SignatureException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -33,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,10 +51,15 @@ public final class TlsFiles implements TransportConfig.Tls {
 
     private static final int MAX_BORINGSSL_CURVE_BITS = 384;
 
- private static final Duration MAX_WARNING_PERIOD = Duration.ofDays(14);
+    private static final Duration MAX_WARNING_PERIOD = Duration.ofDays(14);
 
     /// @param firstExpiring of the certificates in the chain
-    private record Contexts(SSLSocketFactory socketFactory, SslContext server, SslContext acceptor, SslContext client, X509Certificate firstExpiring) {
+    private record Contexts(
+            SSLSocketFactory socketFactory,
+            SslContext server,
+            SslContext acceptor,
+            SslContext client,
+            X509Certificate firstExpiring) {
         Instant getExpiryTime() {
             return firstExpiring.getNotAfter().toInstant();
         }
@@ -195,12 +200,14 @@ public final class TlsFiles implements TransportConfig.Tls {
                     failure);
         }
         // Internal connections keep the JDK, because BoringSSL refuses the other kinds of key in a peer too.
- SslProvider provider = suitsBoringSsl(chain[0].getPublicKey()) ? SslContext.defaultServerProvider() : SslProvider.JDK;
-        var socketContext = (JdkSslContext) SslContextBuilder.forServer(key, chain).sslProvider(SslProvider.JDK).build();
-        return new Contexts(socketContext.context().getSocketFactory(),
-                SslContextBuilder.forServer(key, chain)
-                        .sslProvider(provider)
-                        .build(),
+        SslProvider provider =
+                suitsBoringSsl(chain[0].getPublicKey()) ? SslContext.defaultServerProvider() : SslProvider.JDK;
+        var socketContext = (JdkSslContext) SslContextBuilder.forServer(key, chain)
+                .sslProvider(SslProvider.JDK)
+                .build();
+        return new Contexts(
+                socketContext.context().getSocketFactory(),
+                SslContextBuilder.forServer(key, chain).sslProvider(provider).build(),
                 SslContextBuilder.forServer(key, chain)
                         .sslProvider(SslProvider.JDK)
                         .trustManager(PeerCertificates.loadAuthorities(authorityFile))
@@ -218,7 +225,8 @@ public final class TlsFiles implements TransportConfig.Tls {
     /// BoringSSL is Netty's default where its library loads. Through Netty, it supports only the common kinds of key.
     private static boolean suitsBoringSsl(PublicKey key) {
         return key.getAlgorithm().equals("RSA")
-                || (key instanceof ECPublicKey curveKey && curveKey.getParams().getOrder().bitLength() <= MAX_BORINGSSL_CURVE_BITS);
+                || (key instanceof ECPublicKey curveKey
+                        && curveKey.getParams().getOrder().bitLength() <= MAX_BORINGSSL_CURVE_BITS);
     }
 
     /// A renewal replaces the two files one after the other, and a context with half of it would fail each handshake.

@@ -49,15 +49,15 @@ public final class FooterCache {
         if (cached != null) {
             return cached;
         }
-        long sizeBytes = opened.getMemoryBytes();
-        if (tryReserveBytes(sizeBytes)) {
-            if (entrySizes.computeIfPresent(segment, (_, footerBytes) -> footerBytes + sizeBytes) == null) {
-                reservation.addBytes(-sizeBytes);
-            } else {
-                segment.cachedPack = opened;
-            }
+        if (tryGrowEntry(segment, StoredPack.OVERHEAD_BYTES)) {
+            segment.cachedPack = opened;
         }
         return opened;
+    }
+
+    /// Adds to the memory of `pack`, and returns false if that does not fit or the pack is not cached.
+    synchronized boolean tryGrowPack(StoredSegment segment, StoredPack pack, long sizeBytes) {
+        return pack.equals(segment.cachedPack) && tryGrowEntry(segment, sizeBytes);
     }
 
     synchronized void removeSegment(StoredSegment segment) {
@@ -68,9 +68,21 @@ public final class FooterCache {
             StoredPack pack = segment.cachedPack;
             if (pack != null) {
                 segment.cachedPack = null;
-                pack.segments().forEach(this::removeSegment);
+                pack.getCachedPages().forEach(page -> removeSegment(page.segment()));
             }
         }
+    }
+
+    private boolean tryGrowEntry(StoredSegment segment, long sizeBytes) {
+        if (!tryReserveBytes(sizeBytes)) {
+            return false;
+        }
+        // The reservation may have evicted this very entry.
+        boolean isCached = entrySizes.computeIfPresent(segment, (_, entryBytes) -> entryBytes + sizeBytes) != null;
+        if (!isCached) {
+            reservation.addBytes(-sizeBytes);
+        }
+        return isCached;
     }
 
     private boolean tryReserveBytes(long sizeBytes) {

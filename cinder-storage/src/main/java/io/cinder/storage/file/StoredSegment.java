@@ -145,7 +145,7 @@ public final class StoredSegment implements SegmentSource {
         if (cached != null) {
             return cached;
         }
-        StoredPack pack = StoredPack.of(this, requireNonNull(opened.findPackDirectory(), "The segment is no pack"));
+        var pack = new StoredPack(this, requireNonNull(opened.findPackDirectory(), "The segment is no pack"));
         return file.getFooterCache().addPack(this, pack);
     }
 

@@ -113,7 +113,7 @@ final class RowsetImporter {
                 ? Segment.open(segments.getFirst()).findPackDirectory()
                 : null;
         if (pack != null) {
-            rowset = rowset.withDeferredSegmentCount((int) pack.getPages().stream()
+            rowset = rowset.withDeferredSegmentCount((int) pack.decodePages().stream()
                     .filter(PackDirectory.Page::isMember)
                     .count());
         }

@@ -3,23 +3,22 @@ package io.cinder.storage.replica;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multimaps;
 import io.cinder.core.id.TransactionId;
 import io.cinder.storage.file.SegmentHolder;
 import io.cinder.storage.file.StoredPack;
 import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.segment.KeyRange;
-import io.cinder.storage.segment.PackDirectory;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.SegmentVersion;
 import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -127,14 +126,10 @@ public final class Rowset implements SegmentHolder {
     }
 
     private List<SegmentSelection> openMembers(List<KeyRange> ranges, LongConsumer addBytes) {
-        StoredPack pack = segments.getFirst().openPack(addBytes);
-        BitSet indexes = pack.directory().selectPages(ranges);
-        List<SegmentSelection> opened = new ArrayList<>(indexes.cardinality());
-        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
-            PackDirectory.Page page = pack.directory().getPages().get(index);
+        List<SegmentSelection> opened = new ArrayList<>();
+        for (StoredPack.Page page : segments.getFirst().openPack(addBytes).selectPages(ranges)) {
             if (versions.contains(page.version())) {
-                Segment member = pack.segments()
-                        .get(index)
+                Segment member = page.segment()
                         .openCached(
                                 stored -> Segment.open(stored).bindVersion(page.version(), page.transactionId()),
                                 addBytes);
@@ -148,21 +143,19 @@ public final class Rowset implements SegmentHolder {
     ///
     /// Their segments have no fingerprints, so they must not be installed.
     public List<Rowset> listPackedLoads(VersionSet selected) {
-        StoredPack pack = segments.getFirst().openPack(_ -> {});
-        Map<Long, List<StoredSegment>> segmentsByVersion = new TreeMap<>();
-        Map<Long, TransactionId> transactionIds = new HashMap<>();
-        for (int index = 0; index < pack.segments().size(); index++) {
-            PackDirectory.Page page = pack.directory().getPages().get(index);
+        ListMultimap<Long, StoredPack.Page> pagesByVersion =
+                MultimapBuilder.treeKeys().arrayListValues().build();
+        for (StoredPack.Page page : segments.getFirst().openPack(_ -> {}).getPages()) {
             if (versions.contains(page.version()) && selected.contains(page.version())) {
-                transactionIds.put(page.version(), page.transactionId());
-                segmentsByVersion
-                        .computeIfAbsent(page.version(), _ -> new ArrayList<>())
-                        .add(pack.segments().get(index));
+                pagesByVersion.put(page.version(), page);
             }
         }
         List<Rowset> loads = new ArrayList<>();
-        segmentsByVersion.forEach((version, members) ->
-                loads.add(new Rowset(VersionSet.of(version), transactionIds.get(version), members)));
+        Multimaps.asMap(pagesByVersion)
+                .forEach((version, pages) -> loads.add(new Rowset(
+                        VersionSet.of(version),
+                        pages.getFirst().transactionId(),
+                        Lists.transform(pages, StoredPack.Page::segment))));
         return loads;
     }
 
@@ -170,7 +163,7 @@ public final class Rowset implements SegmentHolder {
     public boolean hasHiddenPage(Predicate<TransactionId> filter) {
         return isPack()
                 && Iterables.any(
-                        segments.getFirst().openPack(_ -> {}).directory().getPages(),
+                        segments.getFirst().openPack(_ -> {}).getPages(),
                         page -> !versions.contains(page.version()) && filter.test(page.transactionId()));
     }
 

@@ -14,14 +14,21 @@ public record KeyRange(int columnId, byte @Nullable [] lower, byte @Nullable [] 
         return new KeyRange(column.id(), SortKey.encodeValue(bounds, 0), SortKey.encodeValue(bounds, 1));
     }
 
-    boolean containsBounds(ColumnBounds bounds) {
-        return (lower == null || SortKey.decodeLong(lower) <= bounds.min())
-                && (upper == null || bounds.max() <= SortKey.decodeLong(upper));
+    /// Returns a range of the stored integers of a column that has [ColumnBounds].
+    public static KeyRange ofLongs(int columnId, long lower, long upper) {
+        return new KeyRange(columnId, SortKey.encodeLong(lower), SortKey.encodeLong(upper));
+    }
+
+    /// Like the next method, only for a column that has [ColumnBounds].
+    long getLowerLong() {
+        return lower == null ? Long.MIN_VALUE : SortKey.decodeLong(lower);
+    }
+
+    long getUpperLong() {
+        return upper == null ? Long.MAX_VALUE : SortKey.decodeLong(upper);
     }
 
     boolean overlapsBounds(ColumnBounds bounds) {
-        return bounds.overlapsRange(
-                lower == null ? Long.MIN_VALUE : SortKey.decodeLong(lower),
-                upper == null ? Long.MAX_VALUE : SortKey.decodeLong(upper));
+        return bounds.overlapsRange(getLowerLong(), getUpperLong());
     }
 }

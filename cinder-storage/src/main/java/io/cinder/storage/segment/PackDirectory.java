@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.id.TransactionId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
 
 /// Locates the *members* of a *pack*: the segments of many loads of one tablet, which are stored, verified and copied
 /// as one segment. Immutable.
@@ -28,7 +32,7 @@ public final class PackDirectory {
 
     private final SegmentSource source;
     private final SegmentFooter footer;
-    private final List<Page> pages;
+    private final SegmentSection members;
 
     /// @param offset that of the load segment in the pack
     /// @param sizeBytes that of the load segment
@@ -38,21 +42,10 @@ public final class PackDirectory {
         }
     }
 
-    PackDirectory(SegmentSource source, SegmentFooter footer) {
+    PackDirectory(SegmentSource source, SegmentFooter footer, SegmentSection members) {
         this.source = source;
         this.footer = footer;
-        SegmentSection section = requireNonNull(footer.findSection(SegmentSection.PACK_MEMBERS));
-        var header = new ByteReader(section.header(), 0);
-        pages = new ArrayList<>(section.pageLengths().length);
-        long pageOffset = 0;
-        for (int pageLength : section.pageLengths()) {
-            pages.add(new Page(
-                    pageOffset + PAGE_HEADER_BYTES,
-                    header.readCount(),
-                    header.readVarint(),
-                    new TransactionId(header.readVarint())));
-            pageOffset += pageLength;
-        }
+        this.members = members;
     }
 
     /// Returns the length of the page whose load segment has `sizeBytes` and starts at `offset`.
@@ -64,12 +57,25 @@ public final class PackDirectory {
         return Math.toIntExact(endOffset + paddingBytes - (offset - PAGE_HEADER_BYTES));
     }
 
-    public List<Page> getPages() {
+    public List<Page> decodePages() {
+        var header = new ByteReader(members.header(), 0);
+        List<Page> pages = new ArrayList<>(members.pageLengths().length);
+        long pageOffset = 0;
+        for (int pageLength : members.pageLengths()) {
+            pages.add(new Page(
+                    pageOffset + PAGE_HEADER_BYTES,
+                    header.readCount(),
+                    header.readVarint(),
+                    new TransactionId(header.readVarint())));
+            pageOffset += pageLength;
+        }
         return pages;
     }
 
-    /// Returns the indexes of the pages whose bounds overlap all of `ranges`. It may block.
-    public BitSet selectPages(List<KeyRange> ranges) {
+    /// Returns the indexes of the pages whose bounds overlap all of `ranges`.
+    ///
+    /// @param boundsReader maps a column ID to the result of [#readPageBounds]
+    public BitSet selectPages(List<KeyRange> ranges, IntFunction<long[]> boundsReader) {
         var selected = new BitSet();
         List<KeyRange> partialRanges = new ArrayList<>(ranges.size());
         for (KeyRange range : ranges) {
@@ -77,27 +83,41 @@ public final class PackDirectory {
             if (bounds != null && !range.overlapsBounds(bounds)) {
                 return selected;
             }
-            if (bounds != null && !range.containsBounds(bounds)) {
+            if (bounds != null && (range.getLowerLong() > bounds.min() || range.getUpperLong() < bounds.max())) {
                 partialRanges.add(range);
             }
         }
-        selected.set(0, pages.size());
+        // The narrowest range is the likeliest to exclude every page.
+        partialRanges.sort(Comparator.comparingDouble(this::computeCoveredFraction));
+        selected.set(0, members.pageLengths().length);
         for (int rangeIndex = 0; rangeIndex < partialRanges.size() && !selected.isEmpty(); rangeIndex++) {
             KeyRange range = partialRanges.get(rangeIndex);
-            ByteReader input = readBoundsPage(footer.findColumnIndex(range.columnId()));
-            for (int index = 0; index < pages.size(); index++) {
-                ColumnBounds bounds = ColumnBounds.read(input);
-                if (bounds == null || !range.overlapsBounds(bounds)) {
-                    selected.clear(index);
-                }
-            }
+            selected.and(selectOverlappingPages(boundsReader.apply(range.columnId()), range));
         }
         return selected;
     }
 
+    /// Returns the minimum and the maximum of each page, for a column that has bounds. It blocks.
+    public long[] readPageBounds(int columnId) {
+        int columnIndex = footer.findColumnIndex(columnId);
+        int[] lengths =
+                requireNonNull(footer.findSection(SegmentSection.MEMBER_BOUNDS)).pageLengths();
+        long offset = Arrays.stream(members.pageLengths()).asLongStream().sum()
+                + Arrays.stream(lengths, 0, columnIndex).asLongStream().sum();
+        int length = lengths[columnIndex];
+        ByteReader input = ByteReader.openSection(source.readRange(offset, length), 0, length, "member bounds");
+        long[] values = new long[2 * members.pageLengths().length];
+        for (int index = 0; index < values.length; index += 2) {
+            ColumnBounds bounds = Objects.requireNonNullElse(ColumnBounds.read(input), ColumnBounds.EMPTY);
+            values[index] = bounds.min();
+            values[index + 1] = bounds.max();
+        }
+        return values;
+    }
+
     /// Verifies the checksums that the loaders have computed. Those of the pages cover only what happened later.
     void verifyMembers() {
-        for (Page page : pages) {
+        for (Page page : decodePages()) {
             if (page.isMember()) {
                 Segment.open(SegmentSource.of(source.readRange(page.offset(), page.sizeBytes())))
                         .verifyChecksums();
@@ -105,15 +125,22 @@ public final class PackDirectory {
         }
     }
 
-    private ByteReader readBoundsPage(int columnIndex) {
-        Page last = pages.getLast();
-        long offset = last.offset() - PAGE_HEADER_BYTES + computePageLength(last.offset(), last.sizeBytes());
-        int[] lengths =
-                requireNonNull(footer.findSection(SegmentSection.MEMBER_BOUNDS)).pageLengths();
-        for (int index = 0; index < columnIndex; index++) {
-            offset += lengths[index];
+    private double computeCoveredFraction(KeyRange range) {
+        ColumnBounds bounds = requireNonNull(footer.findBounds(range.columnId()));
+        double coveredWidth = (double) Math.min(range.getUpperLong(), bounds.max())
+                - (double) Math.max(range.getLowerLong(), bounds.min());
+        return (coveredWidth + 1) / ((double) bounds.max() - (double) bounds.min() + 1);
+    }
+
+    private static BitSet selectOverlappingPages(long[] bounds, KeyRange range) {
+        long lower = range.getLowerLong();
+        long upper = range.getUpperLong();
+        var selected = new BitSet();
+        for (int index = 0; index < bounds.length; index += 2) {
+            if (lower <= bounds[index + 1] && bounds[index] <= upper) {
+                selected.set(index / 2);
+            }
         }
-        int length = lengths[columnIndex];
-        return ByteReader.openSection(source.readRange(offset, length), 0, length, "member bounds");
+        return selected;
     }
 }

@@ -135,9 +135,10 @@ public final class Segment {
         return footer.findBounds(columnId);
     }
 
-    /// Decodes the directory if the segment is a pack, whose rows are in its members.
+    /// Returns the directory if the segment is a pack, whose rows are in its members.
     public @Nullable PackDirectory findPackDirectory() {
-        return footer.findSection(SegmentSection.PACK_MEMBERS) == null ? null : new PackDirectory(source, footer);
+        SegmentSection members = footer.findSection(SegmentSection.PACK_MEMBERS);
+        return members == null ? null : new PackDirectory(source, footer, members);
     }
 
     /// Returns the row groups whose column bounds and sort key bounds overlap all of `ranges`.

@@ -59,7 +59,7 @@ final class SortKey {
             return null;
         }
         return switch (vector) {
-            case LongVector longs -> Longs.toByteArray(longs.getValues()[row] ^ Long.MIN_VALUE);
+            case LongVector longs -> encodeLong(longs.getValues()[row]);
             case Int128Vector decimals ->
                 Bytes.concat(
                         Longs.toByteArray(decimals.getHighWords()[row] ^ Long.MIN_VALUE),
@@ -72,7 +72,11 @@ final class SortKey {
         };
     }
 
-    /// The inverse of [#encodeValue] for a [LongVector].
+    static byte[] encodeLong(long value) {
+        return Longs.toByteArray(value ^ Long.MIN_VALUE);
+    }
+
+    /// The inverse of [#encodeLong].
     static long decodeLong(byte[] value) {
         return Longs.fromByteArray(value) ^ Long.MIN_VALUE;
     }
