@@ -10,6 +10,7 @@ import io.cinder.format.value.Excerpts;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /// Parses CSV or JSON into column batches. It holds only scratch memory, so one instance serves any table and format.
 /// One thread at a time may use it. It never modifies the input.
@@ -33,24 +34,53 @@ public final class ChunkParser {
     /// @param maxRowCount a batch is full at this count, which it may exceed by one block of rows
     /// @param onBatchFull consumes, and may modify, each full batch; the last rows remain in `batch` on return
     public ParseResult parseChunk(InputChunk chunk, ColumnBatch batch, int maxRowCount, Runnable onBatchFull) {
-        TextFormat.Records records = chunk.records();
-        BatchBuilder builder = createBuilder(chunk.plan(), chunk.buffer(), records, batch);
+        BatchBuilder builder = createBuilder(chunk.plan(), describeSource(chunk, 0), batch);
         builder.limitRowCount(maxRowCount, onBatchFull);
-        LineCounter lines = new LineCounter(chunk);
-        lineOfOffset = lines::findLine;
-        LineCounter allLines = new LineCounter(chunk);
-        builder.setProgressListener(allLines::countAhead);
-        RejectedRow fatalError = null;
-        try {
-            builder.addRecords(records.start(), records.end());
-        } catch (MalformedRecordException exception) {
-            int offset = exception.getOffset();
-            String excerpt =
-                    offset < records.end() ? Excerpts.formatBytes(chunk.buffer(), offset, records.end()) : null;
-            fatalError = new RejectedRow(lines.findLine(offset), null, excerpt, exception.getMessage());
+        return parseRecords(chunk, builder, builder::finishBatch);
+    }
+
+    /// Starts to parse consecutive chunks, the *windows*, each of which may overwrite the last. No other call may use
+    /// this parser until [Windows#finishRows].
+    ///
+    /// @param expectedBytes the total size of the windows, approximately
+    /// @param minRowCount `sink` receives `batch` whenever it has this many rows
+    public Windows openWindows(ColumnBatch batch, int expectedBytes, int minRowCount, RowSink sink) {
+        return new Windows(batch, expectedBytes, minRowCount, sink);
+    }
+
+    /// See [#openWindows].
+    public final class Windows {
+        private final ColumnBatch batch;
+        private final int expectedBytes;
+        private final int minRowCount;
+        private final RowSink sink;
+        private @Nullable BatchBuilder builder;
+
+        private Windows(ColumnBatch batch, int expectedBytes, int minRowCount, RowSink sink) {
+            this.batch = batch;
+            this.expectedBytes = expectedBytes;
+            this.minRowCount = minRowCount;
+            this.sink = sink;
         }
-        builder.finishBatch();
-        return ParseResult.of(allLines.findLine(chunk.end()) - 1, builder.getRejections(), lineOfOffset, fatalError);
+
+        /// The last rows of `window` may reach the sink only in a later call.
+        public ParseResult parseWindow(InputChunk window) {
+            if (builder == null) {
+                builder = createBuilder(window.plan(), describeSource(window, expectedBytes), batch);
+                builder.streamRows(minRowCount, sink);
+            } else {
+                builder.startSource(describeSource(window, expectedBytes));
+            }
+            return parseRecords(window, builder, builder::finishSource);
+        }
+
+        /// Passes the remaining rows to the sink.
+        public void finishRows() {
+            if (builder != null) {
+                builder.finishBatch();
+                sink.addRows(batch);
+            }
+        }
     }
 
     /// Like [#parseChunk], for independent messages of any number of records each. Message `i` spans `offsets[i]` to
@@ -71,9 +101,13 @@ public final class ChunkParser {
             int maxRowCount,
             Runnable onBatchFull) {
         InputChunk.checkPadding(buffer, offsets[0], offsets[messageCount]);
-        TextFormat.Records records = new TextFormat.Records(
-                offsets[0], offsets[messageCount], plan.getTextFormat().getMessageTokenizerFactory());
-        BatchBuilder builder = createBuilder(plan, buffer, records, batch);
+        BatchBuilder builder = createBuilder(
+                plan,
+                new BatchBuilder.Source(
+                        buffer,
+                        offsets[messageCount] - offsets[0],
+                        plan.getTextFormat().getMessageTokenizerFactory()),
+                batch);
         builder.limitRowCount(maxRowCount, onBatchFull);
         lineOfOffset = offset -> countMessagesThrough(offsets, messageCount, offset);
         for (int index = 0; index < messageCount; index++) {
@@ -97,9 +131,33 @@ public final class ChunkParser {
         return lineOfOffset.applyAsLong(workspace.getRowOffset(rowIndex));
     }
 
-    private BatchBuilder createBuilder(InputPlan plan, byte[] buffer, TextFormat.Records records, ColumnBatch batch) {
-        BatchBuilder.Source source =
-                new BatchBuilder.Source(buffer, records.end() - records.start(), records.tokenizerFactory());
+    /// @param finish converts the last rows
+    private ParseResult parseRecords(InputChunk chunk, BatchBuilder builder, Runnable finish) {
+        TextFormat.Records records = chunk.records();
+        LineCounter lines = new LineCounter(chunk);
+        lineOfOffset = lines::findLine;
+        LineCounter allLines = new LineCounter(chunk);
+        builder.setProgressListener(allLines::addLines);
+        RejectedRow fatalError = null;
+        try {
+            builder.addRecords(records.start(), records.end());
+        } catch (MalformedRecordException exception) {
+            int offset = exception.getOffset();
+            String excerpt =
+                    offset < records.end() ? Excerpts.formatBytes(chunk.buffer(), offset, records.end()) : null;
+            fatalError = new RejectedRow(lines.findLine(offset), null, excerpt, exception.getMessage());
+        }
+        finish.run();
+        return ParseResult.of(allLines.findLine(chunk.end()) - 1, builder.getRejections(), lineOfOffset, fatalError);
+    }
+
+    private static BatchBuilder.Source describeSource(InputChunk chunk, int expectedBytes) {
+        TextFormat.Records records = chunk.records();
+        return new BatchBuilder.Source(
+                chunk.buffer(), Math.max(expectedBytes, records.end() - records.start()), records.tokenizerFactory());
+    }
+
+    private BatchBuilder createBuilder(InputPlan plan, BatchBuilder.Source source, ColumnBatch batch) {
         var builder = new BatchBuilder(source, plan.getColumns(), plan.getCaster(), batch, workspace);
         builder.setExclusion(nextExclusion);
         nextExclusion = RowExclusion.NONE;

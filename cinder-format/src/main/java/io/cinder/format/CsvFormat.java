@@ -61,7 +61,7 @@ final class CsvFormat implements TextFormat {
     private final class CsvBoundaryFinder implements BoundaryFinder {
         private final CsvPreamble preamble;
         private CsvLayout layout;
-        private boolean needsSpacingCheck;
+        private int spaceCount;
         private boolean isInFirstLine;
 
         CsvBoundaryFinder(CsvLayout layout, boolean atInputStart) {
@@ -70,7 +70,7 @@ final class CsvFormat implements TextFormat {
                     ? new CsvPreamble(layout, options.skippedLineCount(), options.headerLineCount())
                     : new CsvPreamble(layout, 0, 0);
             isInFirstLine = atInputStart;
-            needsSpacingCheck = atInputStart && !options.trimSpaceDeclared();
+            spaceCount = atInputStart && !options.trimSpaceDeclared() ? 0 : CsvLayout.SPACING_DECIDED;
         }
 
         @Override
@@ -93,16 +93,16 @@ final class CsvFormat implements TextFormat {
                 isInFirstLine = false;
                 layout.checkLineEndings(buffer, recordStart, recordEnd);
             }
-            if (needsSpacingCheck && recordEnd > recordStart) {
-                needsSpacingCheck = false;
+            if (spaceCount != CsvLayout.SPACING_DECIDED && recordEnd > recordStart) {
                 CsvHeader header = preamble.getHeader();
-                layout.checkSpacing(
+                spaceCount = layout.checkSpacing(
                         columns,
                         buffer,
                         recordStart,
                         recordEnd,
                         last,
-                        header != null && header.hasSpaceAfterEachSeparator());
+                        header != null && header.hasSpaceAfterEachSeparator(),
+                        spaceCount);
             }
             return new Records(recordStart, recordEnd, layout);
         }

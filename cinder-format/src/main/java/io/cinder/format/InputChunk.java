@@ -8,7 +8,7 @@ import java.util.Arrays;
 /// A range of whole records in the caller's buffer, with all that is needed to parse it independently. Immutable.
 public final class InputChunk {
     /// The bytes that a buffer must have before and after its input. They may hold anything.
-    public static final int PADDING_BYTES = ByteMasks.BLOCK_BYTES;
+    public static final int PADDING_BYTES = 2 * ByteMasks.BLOCK_BYTES;
 
     private final InputPlan plan;
     private final byte[] buffer;

@@ -5,6 +5,8 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.format.convert.DeleteFlag;
 import io.cinder.format.convert.FieldMapping;
+import io.cinder.format.convert.FieldTable;
+import io.cinder.format.convert.RejectionLog;
 import io.cinder.format.convert.Tokenizer;
 import io.cinder.format.json.JsonBoundaries;
 import io.cinder.format.json.JsonLayout;
@@ -82,7 +84,16 @@ final class JsonFormat implements TextFormat {
     }
 
     private Tokenizer.Factory createTokenizerFactory(boolean startsInArray, boolean endsInArray) {
-        return (table, rejections) -> new JsonTokenizer(layout, startsInArray, endsInArray, table, rejections);
+        return new TokenizerFactory(layout, startsInArray, endsInArray);
+    }
+
+    /// Consecutive windows with equal factories share one tokenizer, and so its predictions.
+    private record TokenizerFactory(JsonLayout layout, boolean startsInArray, boolean endsInArray)
+            implements Tokenizer.Factory {
+        @Override
+        public Tokenizer createTokenizer(FieldTable table, RejectionLog rejections) {
+            return new JsonTokenizer(layout, startsInArray, endsInArray, table, rejections);
+        }
     }
 
     private final class JsonBoundaryFinder implements BoundaryFinder {

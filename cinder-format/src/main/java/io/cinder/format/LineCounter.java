@@ -1,6 +1,5 @@
 package io.cinder.format;
 
-import io.cinder.format.convert.Tokenizer;
 import io.cinder.format.scan.ByteSearch;
 
 /// Maps offsets in a chunk to lines, so that the tokenizers need not count. Ascending offsets cost one pass in all. Not
@@ -17,12 +16,12 @@ final class LineCounter {
         countedEnd = chunk.start();
     }
 
-    /// Counts the block that follows `offset`. This short loop brings the bytes into the CPU cache faster than
-    /// a tokenizer's loop would.
-    void countAhead(int offset) {
+    /// Counts up to `start`, and takes the count for the range from there to `end` as given.
+    void addLines(int start, int end, int lineCount) {
         // A longer delimiter could straddle the end of the counted range.
         if (lineDelimiter.length == 1) {
-            findLine(Math.min(offset + Tokenizer.MAX_BLOCK_BYTES, chunk.end()));
+            line = findLine(start) + lineCount;
+            countedEnd = end;
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// What a chunk held besides the rows in its batch. Lines count from 1 at the start of the chunk.
@@ -18,6 +19,24 @@ public record ParseResult(
         long rejectedRowCount,
         List<RejectedRow> rejectedRows,
         @Nullable RejectedRow fatalError) {
+    public static final ParseResult EMPTY = new ParseResult(0, 0, List.of(), null);
+
+    /// Returns the result for this chunk and the one that follows it. This one has no fatal error.
+    public ParseResult append(ParseResult next) {
+        List<RejectedRow> rows = next.rejectedRows.isEmpty()
+                ? rejectedRows
+                : Stream.concat(
+                                rejectedRows.stream(),
+                                next.rejectedRows.stream().map(row -> row.addLineOffset(lineCount)))
+                        .limit(RejectionLog.MAX_DETAIL_COUNT)
+                        .toList();
+        return new ParseResult(
+                lineCount + next.lineCount,
+                rejectedRowCount + next.rejectedRowCount,
+                rows,
+                next.fatalError == null ? null : next.fatalError.addLineOffset(lineCount));
+    }
+
     /// @param lineOfOffset maps the offsets in `rejections` to lines
     public static ParseResult of(
             long lineCount, RejectionLog rejections, IntToLongFunction lineOfOffset, @Nullable RejectedRow fatalError) {

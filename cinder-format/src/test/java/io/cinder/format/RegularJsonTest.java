@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.VectorSupport;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.format.convert.FieldTable;
 import io.cinder.format.convert.MalformedRecordException;
 import io.cinder.format.convert.RejectionLog;
 import io.cinder.format.convert.Tokenizer;
-import io.cinder.format.scan.ByteCompression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -58,7 +58,7 @@ class RegularJsonTest {
     @ParameterizedTest
     @FieldSource("INDEXED_FORMS")
     void indexesMessagesOfOneForm(String form) throws MalformedRecordException {
-        assumeTrue(ByteCompression.IS_VECTORIZED);
+        assumeTrue(VectorSupport.HAS_BYTE_PERMUTATION);
         List<String> messages = generateRecords(form, 40);
         int[] offsets = listOffsets(messages);
         var table = new FieldTable(0);

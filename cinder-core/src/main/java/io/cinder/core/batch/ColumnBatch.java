@@ -69,6 +69,14 @@ public final class ColumnBatch {
         rowCount = 0;
     }
 
+    /// Like [#clear], but keeps the dictionaries, so that the codes of later rows continue those of the earlier ones.
+    public void clearRows() {
+        for (ColumnVector vector : vectors) {
+            vector.clearRows(rowCount);
+        }
+        rowCount = 0;
+    }
+
     /// Appends one row of objects. It allocates, so it is not for the load or scan path.
     public void addRow(List<? extends @Nullable Object> values) {
         ensureCapacity(rowCount + 1);

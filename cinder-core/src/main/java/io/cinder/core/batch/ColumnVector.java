@@ -74,6 +74,12 @@ public abstract sealed class ColumnVector permits LongVector, Int128Vector, Stri
         }
     }
 
+    /// Like [#clear], but a [StringVector] keeps its dictionary. No row from `rowCount` on may be NULL.
+    public final void clearRows(int rowCount) {
+        clearNulls(0, rowCount);
+        mayHaveNulls = false;
+    }
+
     /// Returns the length in bytes of a string, and 0 for NULL or another type.
     public int getStringLength(int rowIndex) {
         return 0;

@@ -8,6 +8,7 @@ import io.cinder.core.batch.Int128Vector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.Column;
+import io.cinder.format.RowSink;
 import io.cinder.format.value.Excerpts;
 import io.cinder.format.value.GroupingCheck;
 import io.cinder.format.value.InvalidValueException;
@@ -16,7 +17,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +25,18 @@ import org.jspecify.annotations.Nullable;
 public final class BatchBuilder {
     /// What a batch is built from.
     ///
-    /// @param sizeBytes the total size of the ranges
+    /// @param sizeBytes the total size of the ranges, with those of later sources
     public record Source(byte[] buffer, int sizeBytes, Tokenizer.Factory tokenizerFactory) {}
+
+    public interface ProgressListener {
+        /// States that records start at both offsets, and that `lineCount` line delimiters lie between them.
+        void addLines(int start, int end, int lineCount);
+    }
 
     /// Limits the hash tables of all string columns together to 8 MiB, since sparse input has no bytes for most values.
     private static final int MAX_INTERNED_VALUE_COUNT = 1 << 20;
 
-    private final Source source;
+    private Source source;
     private final List<Column> columns;
     /// That of [DeleteFlag#OUTPUT_COLUMN], or -1.
     private final int deleteColumnIndex;
@@ -40,9 +45,12 @@ public final class BatchBuilder {
     private final ColumnBatch batch;
     private final Workspace workspace;
     private final FieldTable table;
-    private final Tokenizer tokenizer;
+    private Tokenizer tokenizer;
     /// By column. Each is created when the batch first has a value for it.
     private final @Nullable ColumnWriter[] writers;
+    /// By column. Each lasts as long as the entries of its dictionary.
+    private final @Nullable StringInterner[] interners;
+
     private final RejectionLog rejections = new RejectionLog();
     /// Rows that stay in the vectors until [#finishBatch] removes them all in one pass.
     private final BitSet discardedRows = new BitSet();
@@ -55,8 +63,9 @@ public final class BatchBuilder {
     private int expectedRowCount;
     private int internerCount;
     private int maxRowCount = Integer.MAX_VALUE;
-    private Runnable onBatchFull = () -> {};
-    private IntConsumer onProgress = _ -> {};
+    private RowSink sink = _ -> false;
+    private boolean isRowLimitStrict;
+    private ProgressListener onProgress = (_, _, _) -> {};
 
     public BatchBuilder(
             Source source, List<Column> columns, ValueCaster caster, ColumnBatch batch, Workspace workspace) {
@@ -66,6 +75,7 @@ public final class BatchBuilder {
         this.caster = caster;
         literalCaster = new ValueCaster(caster.syntax().withoutGroupingCheck(), caster.timeZone());
         writers = new ColumnWriter[columns.size()];
+        interners = new StringInterner[columns.size()];
         this.batch = batch;
         this.workspace = workspace;
         table = workspace.getTable();
@@ -74,11 +84,37 @@ public final class BatchBuilder {
     }
 
     /// Makes [#addRecords] finish the batch after each block that brings it to `maxRowCount` rows, run `onBatchFull`,
-    /// and continue with an empty batch.
+    /// and continue with an empty batch. Blocks are small near that count.
     public void limitRowCount(int maxRowCount, Runnable onBatchFull) {
-        this.maxRowCount = maxRowCount;
+        streamRows(maxRowCount, _ -> {
+            onBatchFull.run();
+            return false;
+        });
+        isRowLimitStrict = true;
+    }
+
+    /// Makes [#addRecords] pass the batch to `sink` after each block that brings it to `minRowCount` rows.
+    public void streamRows(int minRowCount, RowSink sink) {
+        this.maxRowCount = minRowCount;
         table.limitSparseRowCount(maxRowCount - rowCount);
-        this.onBatchFull = onBatchFull;
+        this.sink = sink;
+    }
+
+    /// Converts the remaining fields of the source, whose buffer may then be overwritten.
+    public void finishSource() {
+        convertBlock();
+        flushIfFull();
+    }
+
+    /// Continues the batch with another source after [#finishSource], and forgets the rejections so far.
+    public void startSource(Source next) {
+        if (!next.tokenizerFactory().equals(source.tokenizerFactory())) {
+            tokenizer = next.tokenizerFactory().createTokenizer(table, rejections);
+            table.clear(tokenizer.getMapping().fieldCount());
+            Arrays.fill(writers, null);
+        }
+        source = next;
+        rejections.clear();
     }
 
     public void setExclusion(RowExclusion exclusion) {
@@ -88,8 +124,8 @@ public final class BatchBuilder {
         };
     }
 
-    /// Passes the offset of the last record of each block to `onProgress`, before the next block is read.
-    public void setProgressListener(IntConsumer onProgress) {
+    /// Calls `onProgress` after each block, while its text is in the CPU cache.
+    public void setProgressListener(ProgressListener onProgress) {
         this.onProgress = onProgress;
     }
 
@@ -179,20 +215,30 @@ public final class BatchBuilder {
         }
         if (rowCount >= maxRowCount) {
             finishBatch();
-            onBatchFull.run();
-            startBatch();
+            if (sink.addRows(batch)) {
+                batch.clearRows();
+                startRows();
+            } else {
+                startBatch();
+            }
         }
     }
 
     private void startBatch() {
-        table.clear(tokenizer.getMapping().fieldCount());
         batch.clear();
-        table.limitSparseRowCount(maxRowCount);
         Arrays.fill(writers, null);
+        Arrays.fill(interners, null);
+        internerCount = 0;
+        expectedRowCount = 0;
+        startRows();
+    }
+
+    private void startRows() {
+        table.clear(tokenizer.getMapping().fieldCount());
+        table.limitSparseRowCount(maxRowCount);
         discardedRows.clear();
         excludedRows.clear();
         rowCount = 0;
-        internerCount = 0;
     }
 
     private void convertBlock() {
@@ -201,14 +247,12 @@ public final class BatchBuilder {
             return;
         }
         maxBlockRowCount = Math.max(maxBlockRowCount, blockRowCount);
-        if (rowCount == 0) {
+        if (expectedRowCount == 0) {
             expectedRowCount = Math.min(estimateRowCount(), MAX_INTERNED_VALUE_COUNT / columns.size());
         }
         batch.ensureCapacity(rowCount + blockRowCount + FieldWords.PADDING_ROW_COUNT);
         int[] rowOffsets = workspace.reserveRowOffsets(rowCount + blockRowCount);
-        for (int row = 0; row < blockRowCount; row++) {
-            rowOffsets[rowCount + row] = table.getRowOffset(row);
-        }
+        table.copyRowOffsets(rowOffsets, rowCount);
         FieldMapping mapping = tokenizer.getMapping();
         for (FieldMapping.FlagField flag : mapping.deleteFlags()) {
             if (isPresent(flag.field()) && !isApplied(flag.flag())) {
@@ -216,8 +260,16 @@ public final class BatchBuilder {
             }
         }
 
+        FieldWords fields = workspace.getFieldWords();
+        FieldBlock regularRows = table.selectRegularRows(source.buffer());
+        if (fields != null && regularRows != null) {
+            fields.startRegularBlock(regularRows);
+        }
         for (int index = 0; index < writers.length; index++) {
             convertColumn(index, mapping.fieldByColumn()[index]);
+        }
+        if (fields != null) {
+            fields.finishBlock();
         }
         for (FieldMapping.FlagField flag : mapping.deleteFlags()) {
             if (isPresent(flag.field()) && isApplied(flag.flag())) {
@@ -226,9 +278,15 @@ public final class BatchBuilder {
         }
         invalidRows.flushRows(batch, exclusion, workspace::getRowOffset, discardedRows, rejections);
         rowCount += blockRowCount;
-        tokenizer.setNearRowLimit(rowCount < maxRowCount && maxRowCount - rowCount < maxBlockRowCount);
+        tokenizer.setNearRowLimit(
+                isRowLimitStrict && rowCount < maxRowCount && maxRowCount - rowCount < maxBlockRowCount);
         table.limitSparseRowCount(maxRowCount - rowCount);
-        onProgress.accept(rowOffsets[rowCount - 1]);
+        int lastOffset = rowOffsets[rowCount - 1];
+        if (table.hasOneLinePerRow()) {
+            onProgress.addLines(rowOffsets[rowCount - blockRowCount], lastOffset, blockRowCount - 1);
+        } else {
+            onProgress.addLines(lastOffset, lastOffset, 0);
+        }
         table.clear(mapping.fieldCount());
     }
 
@@ -296,7 +354,7 @@ public final class BatchBuilder {
         checkArgument(
                 vector.getType().equals(column.type()), "Vector of type=%s for column=%s", vector.getType(), column);
         NullRule nullRule = NullRule.of(column, vector, tokenizer);
-        FastConverter converter = createConverter(nullRule, expectedValueCount);
+        FastConverter converter = createConverter(index, nullRule, expectedValueCount);
         // A converter defers fractions beyond its scale by itself.
         if (caster.syntax().groupingCheck().appliesTo(column.type())
                 && !GroupingCheck.SMALL_SCALES.appliesTo(column.type())) {
@@ -305,12 +363,16 @@ public final class BatchBuilder {
         return new ColumnWriter(column, nullRule, converter, caster, literalCaster, tokenizer);
     }
 
-    private FastConverter createConverter(NullRule nullRule, int expectedValueCount) {
+    private FastConverter createConverter(int index, NullRule nullRule, int expectedValueCount) {
         char separator = caster.syntax().decimalSeparator();
         return switch (nullRule.vector()) {
             case StringVector strings -> {
-                StringInterner interner = workspace.getInterner(internerCount++);
-                interner.reset(strings.getDictionary(), expectedValueCount);
+                StringInterner interner = interners[index];
+                if (interner == null) {
+                    interner = workspace.getInterner(internerCount++);
+                    interner.reset(strings.getDictionary(), expectedValueCount);
+                    interners[index] = interner;
+                }
                 yield new StringConverter(strings, nullRule, interner, workspace.getStringKernel());
             }
             case Int128Vector decimals -> new WideDecimalConverter(decimals, separator);

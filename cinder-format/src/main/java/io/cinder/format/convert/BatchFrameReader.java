@@ -165,7 +165,7 @@ public final class BatchFrameReader {
     private static void internStrings(
             StringVector source, int rowCount, int[] codes, int firstRow, StringInterner interner) {
         StringDictionary dictionary = source.getDictionary();
-        interner.reviewHitRate(firstRow);
+        interner.reviewHitRate(rowCount);
         for (int row = 0; row < rowCount; row++) {
             if (!source.isNull(row)) {
                 int code = source.getCodes()[row];

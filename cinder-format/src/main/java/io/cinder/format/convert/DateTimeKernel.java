@@ -37,6 +37,7 @@ final class DateTimeKernel {
     private static final long BASE_EPOCH_DAY = -719_469;
 
     private final FieldWords fields;
+    private final long[] secondWords = FieldWords.allocateArray();
     private final long[] laterWords = FieldWords.allocateArray();
 
     DateTimeKernel(FieldWords fields) {
@@ -45,36 +46,30 @@ final class DateTimeKernel {
 
     /// Writes epoch days or microseconds into `values`, and returns the number of deferred rows.
     int parseFields(FieldBlock block, long[] values, NullRule nullRule, DataType type) {
-        int deferredCount = 0;
-        for (int firstRow = 0; firstRow < block.rowCount(); firstRow += FieldWords.STEP_ROW_COUNT) {
-            int count = Math.min(block.rowCount() - firstRow, FieldWords.STEP_ROW_COUNT);
-            int firstValue = block.firstRow() + firstRow;
-            fields.gatherLeadingWords(block, firstRow, count);
-            int dateCount = hasOneDate(count) ? 1 : count;
-            splitDates(dateCount);
-            computeEpochDays(dateCount, values, firstValue);
-            Arrays.fill(values, firstValue + dateCount, firstValue + count, values[firstValue]);
-            Arrays.fill(fields.failures, dateCount, count, fields.failures[0]);
-            if (type.kind() == TypeKind.DATE) {
-                checkLengths(count, DateTimeConverter.DATE_LENGTH);
+        int count = block.rowCount();
+        int firstValue = block.firstRow();
+        long[] heads = fields.loadFields(block, WordPosition.FIRST);
+        long[] tails = fields.loadWords(block, WordPosition.SECOND, secondWords);
+        int dateCount = hasOneDate(heads, tails, count) ? 1 : count;
+        splitDates(heads, tails, dateCount);
+        computeEpochDays(dateCount, values, firstValue);
+        Arrays.fill(values, firstValue + dateCount, firstValue + count, values[firstValue]);
+        Arrays.fill(fields.failures, dateCount, count, fields.failures[0]);
+        if (type.kind() == TypeKind.DATE) {
+            checkLengths(count, DateTimeConverter.DATE_LENGTH);
+        } else {
+            addTimes(tails, fields.loadWords(block, WordPosition.TIME_OF_DAY, laterWords), count, values, firstValue);
+            if (fields.hasLongerField(count, DateTimeConverter.DATETIME_LENGTH)) {
+                long[] fractions = fields.loadWords(block, WordPosition.FRACTION_OF_SECOND, laterWords);
+                addFractions(fractions, count, type.scale(), values, firstValue);
             } else {
-                FieldWords.gatherAfterStarts(block, firstRow, count, DateTimeConverter.DATE_LENGTH + 1, laterWords);
-                addTimes(count, values, firstValue);
-                if (fields.hasLongerField(count, DateTimeConverter.DATETIME_LENGTH)) {
-                    FieldWords.gatherAfterStarts(block, firstRow, count, DateTimeConverter.DATETIME_LENGTH, laterWords);
-                    addFractions(count, type.scale(), values, firstValue);
-                } else {
-                    checkLengths(count, DateTimeConverter.DATETIME_LENGTH);
-                }
+                checkLengths(count, DateTimeConverter.DATETIME_LENGTH);
             }
-            deferredCount = fields.deferFailures(block, firstRow, count, nullRule, deferredCount);
         }
-        return deferredCount;
+        return fields.hasFailure(count) ? fields.deferFailures(block, nullRule) : 0;
     }
 
-    private boolean hasOneDate(int count) {
-        long[] heads = fields.words;
-        long[] tails = fields.secondWords;
+    private static boolean hasOneDate(long[] heads, long[] tails, int count) {
         long differences = 0;
         for (int row = 0; row < count; row++) {
             differences |= (heads[row] ^ heads[0]) | ((tails[row] ^ tails[0]) & 0xFFFF);
@@ -83,11 +78,10 @@ final class DateTimeKernel {
     }
 
     /// Stores the century, the year within it, the month and the day in the even bytes of `laterWords`.
-    private void splitDates(int count) {
+    private void splitDates(long[] heads, long[] tails, int count) {
         for (int row = 0; row < count; row += LANE_COUNT) {
-            LongVector head = LongVector.fromArray(SPECIES, fields.words, row).lanewise(XOR, DATE_TEMPLATE);
-            LongVector tail =
-                    LongVector.fromArray(SPECIES, fields.secondWords, row).lanewise(XOR, Words.ZERO_DIGITS);
+            LongVector head = LongVector.fromArray(SPECIES, heads, row).lanewise(XOR, DATE_TEMPLATE);
+            LongVector tail = LongVector.fromArray(SPECIES, tails, row).lanewise(XOR, Words.ZERO_DIGITS);
             LongVector digits = head.and(0xFFFF_FFFFL)
                     .or(head.lanewise(LSHR, 8).and(0xFFFFL << 32))
                     .or(tail.lanewise(LSHL, 48));
@@ -138,13 +132,12 @@ final class DateTimeKernel {
         }
     }
 
-    private void addTimes(int count, long[] values, int firstValue) {
+    private void addTimes(long[] tails, long[] times, int count, long[] values, int firstValue) {
         for (int row = 0; row < count; row += LANE_COUNT) {
-            LongVector separator = LongVector.fromArray(SPECIES, fields.secondWords, row)
-                    .lanewise(LSHR, 16)
-                    .and(0xFF);
+            LongVector separator =
+                    LongVector.fromArray(SPECIES, tails, row).lanewise(LSHR, 16).and(0xFF);
             LongVector digits =
-                    LongVector.fromArray(SPECIES, laterWords, row).lanewise(XOR, DateTimeConverter.TIME_TEMPLATE);
+                    LongVector.fromArray(SPECIES, times, row).lanewise(XOR, DateTimeConverter.TIME_TEMPLATE);
             LongVector parts = digits.mul(10).add(digits.lanewise(LSHR, 8)).and(TIME_BYTES);
             digits.add(DIGIT_BIAS)
                     .or(digits)
@@ -165,12 +158,12 @@ final class DateTimeKernel {
     }
 
     /// Accepts no suffix after the seconds, or a point with 1 to `scale` digits.
-    private void addFractions(int count, int scale, long[] values, int firstValue) {
+    private void addFractions(long[] fractions, int count, int scale, long[] values, int firstValue) {
         LongVector ones = LongVector.broadcast(SPECIES, 1);
         for (int row = 0; row < count; row += LANE_COUNT) {
             LongVector length =
                     LongVector.fromArray(SPECIES, fields.lengths, row).sub(DateTimeConverter.DATETIME_LENGTH);
-            LongVector digits = LongVector.fromArray(SPECIES, laterWords, row)
+            LongVector digits = LongVector.fromArray(SPECIES, fractions, row)
                     .lanewise(XOR, FRACTION_TEMPLATE)
                     .and(ones.lanewise(LSHL, length.lanewise(LSHL, 3)).sub(1));
             digits.add(DIGIT_BIAS)

@@ -32,9 +32,13 @@ public final class FieldTable {
     static final int BLOCK_BOUND_COUNT = 32 << 10;
     public static final int MAX_PAIRED_ROW_COUNT = 256;
 
+    /// The arrays of one kernel then stay in the L1 cache.
+    public static final int MAX_ROW_COUNT = 1_024;
+
     /// Converting one field by itself costs about as much as this many in a vector kernel.
     static final int SPARSE_RATIO = 16;
 
+    private static final int[] NO_ROWS = {};
     private static final int[] MISSING_BOUNDS = {MISSING, MISSING};
 
     private final IndexScratch scratch = new IndexScratch();
@@ -46,6 +50,7 @@ public final class FieldTable {
     private boolean sparse;
     private int maxSparseRowCount = MAX_PAIRED_ROW_COUNT;
     private int @Nullable [] firstIndexByField;
+    private int firstMappedIndex;
     private int quote;
     private int fieldCount;
     private int rowStride;
@@ -89,6 +94,7 @@ public final class FieldTable {
     ///
     /// @param firstIndexByField the index in [#getBounds] of each field of the first row, or [#MISSING]
     public void setMappedRows(int rowCount, int[] firstIndexByField, int rowStride) {
+        firstMappedIndex = getNextRowIndex();
         this.rowCount = rowCount;
         this.firstIndexByField = firstIndexByField;
         this.rowStride = rowStride;
@@ -210,6 +216,15 @@ public final class FieldTable {
         return sparseFields;
     }
 
+    /// Returns the first bound of all rows, if each row lists its bounds in the order of the text. Otherwise returns
+    /// null.
+    @Nullable
+    FieldBlock selectRegularRows(byte[] buffer) {
+        return (indexed && quote == NO_QUOTE) || firstIndexByField != null
+                ? new FieldBlock(buffer, bounds, indexed ? 0 : firstMappedIndex, rowStride, rowCount, 0, NO_ROWS)
+                : null;
+    }
+
     /// Returns one field of all rows. The result is valid until the next call.
     FieldBlock selectField(int field, byte[] buffer, int firstRow, int[] deferredRows) {
         if (sparse) {
@@ -254,6 +269,22 @@ public final class FieldTable {
     int[] reserveTranslatedBounds() {
         translatedBounds = Ints.ensureCapacity(translatedBounds, 2 * rowCount, rowCount);
         return translatedBounds;
+    }
+
+    /// Returns whether each row is one line, and no text lies between them.
+    boolean hasOneLinePerRow() {
+        return indexed && quote == NO_QUOTE;
+    }
+
+    /// Writes the offset of each row's record, from `targetIndex` on.
+    void copyRowOffsets(int[] target, int targetIndex) {
+        if (!indexed) {
+            System.arraycopy(rowOffsets, 0, target, targetIndex, rowCount);
+            return;
+        }
+        for (int row = 0, index = 0; row < rowCount; row++, index += rowStride) {
+            target[targetIndex + row] = bounds[index] + 1;
+        }
     }
 
     int getRowOffset(int row) {

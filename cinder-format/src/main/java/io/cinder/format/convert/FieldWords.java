@@ -1,5 +1,6 @@
 package io.cinder.format.convert;
 
+import io.cinder.core.batch.VectorSupport;
 import io.cinder.core.batch.Words;
 import io.cinder.format.scan.ByteMasks;
 import java.util.Arrays;
@@ -7,15 +8,13 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
-/// The lengths and words of one *step* of a block's fields, in arrays from which vector kernels load one field per
-/// lane. All kernels share one instance; not thread-safe.
+/// The lengths and words of one block's fields, in arrays from which vector kernels load one field per lane. All
+/// kernels share one instance; not thread-safe.
 ///
-/// A field with a negative end gets a negative length and arbitrary words.
+/// A field with a negative end gets a negative length and arbitrary words. A length above 127 may read as 127.
 final class FieldWords {
-    /// The arrays of one step stay in the L1 cache.
-    static final int STEP_ROW_COUNT = 512;
-
     /// Kernels store whole vectors, so their target needs this many elements after its rows.
     static final int PADDING_ROW_COUNT = 32;
 
@@ -23,56 +22,58 @@ final class FieldWords {
     private static final int LANE_COUNT = SPECIES.length();
 
     final long[] lengths = allocateArray();
-    /// The first or the last word of each field. A kernel keeps the bytes of a field of up to 8 bytes.
-    final long[] words = allocateArray();
-    final long[] secondWords = allocateArray();
+
     /// A kernel stores 0 for each field that it converted.
     final long[] failures = allocateArray();
+
+    private final @Nullable RowTransposer transposer = VectorSupport.HAS_BYTE_PERMUTATION ? new RowTransposer() : null;
+    private final long[] gatheredWords = allocateArray();
+
+    /// The first or the last word of each field. A kernel keeps the bytes of a field of up to 8 bytes.
+    private long[] words = gatheredWords;
 
     private boolean hasTrailingWords;
 
     static long[] allocateArray() {
-        return new long[STEP_ROW_COUNT];
+        return new long[FieldTable.MAX_ROW_COUNT];
     }
 
-    /// Copies the lengths, and the two words at each field's start.
-    void gatherLeadingWords(FieldBlock block, int firstRow, int count) {
-        hasTrailingWords = false;
-        byte[] buffer = block.buffer();
-        int[] bounds = block.bounds();
-        int rowStride = block.rowStride();
-        for (int row = 0, index = block.firstIndex() + firstRow * rowStride; row < count; row++, index += rowStride) {
-            int start = bounds[index] + 1;
-            int length = bounds[index + 1] - start;
-            lengths[row] = length;
-            words[row] = Words.readWord(buffer, clampOffset(start));
-            secondWords[row] = Words.readWord(buffer, clampOffset(start) + Long.BYTES);
+    /// Precedes the kernels of a block whose rows all have their fields in one order.
+    ///
+    /// @param rows its `firstIndex` is that of the first bound of the first row
+    void startRegularBlock(FieldBlock rows) {
+        if (transposer != null) {
+            transposer.startBlock(rows);
         }
     }
 
-    /// Copies the lengths, and the word before each field's end.
-    void gatherTrailingWords(FieldBlock block, int firstRow, int count) {
-        hasTrailingWords = true;
-        byte[] buffer = block.buffer();
-        int[] bounds = block.bounds();
-        int rowStride = block.rowStride();
-        for (int row = 0, index = block.firstIndex() + firstRow * rowStride; row < count; row++, index += rowStride) {
-            int start = bounds[index] + 1;
-            int end = bounds[index + 1];
-            int length = end - start;
-            lengths[row] = length;
-            words[row] = Words.readWord(buffer, clampOffset(end - Long.BYTES));
+    void finishBlock() {
+        if (transposer != null) {
+            transposer.finishBlock();
         }
     }
 
-    /// Copies the word that starts `distance` bytes after each field's start.
-    static void gatherAfterStarts(FieldBlock block, int firstRow, int count, int distance, long[] target) {
-        gatherWords(block, block.firstIndex() + firstRow * block.rowStride(), count, distance + 1, target);
+    /// Fills [#lengths], and returns the first or the last word of each field.
+    long[] loadFields(FieldBlock block, WordPosition position) {
+        hasTrailingWords = position == WordPosition.LAST;
+        long[] extracted = transposer == null ? null : transposer.takeWords(block, position);
+        if (transposer != null && extracted != null && transposer.readLengths(block, lengths)) {
+            words = extracted;
+        } else {
+            words = gatheredWords;
+            gatherFields(block, position);
+        }
+        return words;
     }
 
-    /// Copies the word that starts `distance` bytes before each field's end.
-    static void gatherBeforeEnds(FieldBlock block, int firstRow, int count, int distance, long[] target) {
-        gatherWords(block, block.firstIndex() + firstRow * block.rowStride() + 1, count, -distance, target);
+    /// Returns a further word of each field, in `scratch` or in another array that the caller may overwrite.
+    long[] loadWords(FieldBlock block, WordPosition position, long[] scratch) {
+        long[] extracted = transposer == null ? null : transposer.takeWords(block, position);
+        if (extracted != null) {
+            return extracted;
+        }
+        gatherWords(block, block.firstIndex() + position.boundIndex, position.distance, scratch);
+        return scratch;
     }
 
     boolean hasLongerField(int count, int lengthBytes) {
@@ -86,13 +87,21 @@ final class FieldWords {
         return matches != 0;
     }
 
-    /// Stores the NULLs of the step at `firstRow`, defers its other failures, and returns the new `deferredCount`.
-    int deferFailures(FieldBlock block, int firstRow, int count, NullRule nullRule, int deferredCount) {
-        for (int index = 0; index < count; index += Long.SIZE) {
-            long remaining = storeNulls(nullRule, block.firstRow() + firstRow, index, count);
+    boolean hasFailure(int count) {
+        long bits = 0;
+        for (int row = 0; row < count; row++) {
+            bits |= failures[row];
+        }
+        return bits != 0;
+    }
+
+    /// Stores the NULLs among the failures, defers the others, and returns their number.
+    int deferFailures(FieldBlock block, NullRule nullRule) {
+        int deferredCount = 0;
+        for (int index = 0; index < block.rowCount(); index += Long.SIZE) {
+            long remaining = storeNulls(nullRule, block.firstRow(), index, block.rowCount());
             if (remaining != 0) {
-                deferredCount =
-                        ByteMasks.appendPositions(remaining, firstRow + index, block.deferredRows(), deferredCount);
+                deferredCount = ByteMasks.appendPositions(remaining, index, block.deferredRows(), deferredCount);
             }
         }
         return deferredCount;
@@ -100,7 +109,7 @@ final class FieldWords {
 
     /// Stores the NULLs among up to 64 fields from `index` on, and marks the other failures.
     ///
-    /// @param firstVectorRow the row of the first of the step's `count` fields
+    /// @param firstVectorRow the row of the first of the block's `count` fields
     long storeNulls(NullRule rule, int firstVectorRow, int index, int count) {
         long failed = matchFailures(index) & ByteMasks.maskRange(index, count);
         long nulls = failed != 0 && rule.nullable() ? failed & matchNulls(rule, index) : 0;
@@ -125,11 +134,25 @@ final class FieldWords {
         }
     }
 
-    private static void gatherWords(FieldBlock block, int firstIndex, int count, int distance, long[] target) {
+    private void gatherFields(FieldBlock block, WordPosition position) {
         byte[] buffer = block.buffer();
         int[] bounds = block.bounds();
         int rowStride = block.rowStride();
-        for (int row = 0, index = firstIndex; row < count; row++, index += rowStride) {
+        int endMask = -position.boundIndex;
+        int distance = position.distance + position.boundIndex;
+        for (int row = 0, index = block.firstIndex(); row < block.rowCount(); row++, index += rowStride) {
+            int bound = bounds[index];
+            int length = bounds[index + 1] - bound - 1;
+            lengths[row] = length;
+            gatheredWords[row] = Words.readWord(buffer, clampOffset(bound + (length & endMask) + distance));
+        }
+    }
+
+    private static void gatherWords(FieldBlock block, int firstIndex, int distance, long[] target) {
+        byte[] buffer = block.buffer();
+        int[] bounds = block.bounds();
+        int rowStride = block.rowStride();
+        for (int row = 0, index = firstIndex; row < block.rowCount(); row++, index += rowStride) {
             target[row] = Words.readWord(buffer, clampOffset(bounds[index] + distance));
         }
     }

@@ -35,11 +35,13 @@ final class NumberConverter implements FastConverter {
     @Override
     public int convertFields(FieldBlock block) {
         if (kernel != null && scale <= NumberKernel.MAX_SCALE) {
-            int startRow = hasOnlyShortNumbers
-                    ? kernel.parseShortNumbers(block, vector.getValues(), nullRule, scale, separator, maxMagnitude)
-                    : 0;
-            hasOnlyShortNumbers = startRow == block.rowCount();
-            return kernel.parseNumbers(block, startRow, vector.getValues(), nullRule, scale, separator, maxMagnitude);
+            long[] words = kernel.loadFields(block);
+            long[] values = vector.getValues();
+            hasOnlyShortNumbers = hasOnlyShortNumbers
+                    && kernel.parseShortNumbers(block, words, values, nullRule, scale, separator, maxMagnitude);
+            return hasOnlyShortNumbers
+                    ? 0
+                    : kernel.parseNumbers(block, words, values, nullRule, scale, separator, maxMagnitude);
         }
         int deferredCount = 0;
         for (int row = 0; row < block.rowCount(); row++) {

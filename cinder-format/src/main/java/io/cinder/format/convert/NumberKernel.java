@@ -28,65 +28,69 @@ final class NumberKernel {
     private final FieldWords fields;
     private final long[] lengths;
     private final long[] lowWords = FieldWords.allocateArray();
-    private final long[] highWords;
+    private final long[] highWords = FieldWords.allocateArray();
 
     NumberKernel(FieldWords fields) {
         this.fields = fields;
         lengths = fields.lengths;
-        highWords = fields.secondWords;
     }
 
-    /// Converts the leading steps whose numbers are all NULL, or valid, unsigned and of up to 8 bytes, with half the
-    /// operations of [#parseNumbers]. Returns the number of their rows.
-    int parseShortNumbers(
-            FieldBlock block, long[] values, NullRule nullRule, int scale, byte separator, long maxMagnitude) {
-        for (int firstRow = 0; firstRow < block.rowCount(); firstRow += FieldWords.STEP_ROW_COUNT) {
-            int count = Math.min(block.rowCount() - firstRow, FieldWords.STEP_ROW_COUNT);
-            fields.gatherTrailingWords(block, firstRow, count);
-            if (!parseShortWords(count, scale, separator, maxMagnitude, values, block.firstRow() + firstRow)
-                    && fields.deferFailures(block, firstRow, count, nullRule, 0) > 0) {
-                return firstRow;
-            }
-        }
-        return block.rowCount();
+    /// Returns the words that the other methods take.
+    long[] loadFields(FieldBlock block) {
+        return fields.loadFields(block, WordPosition.LAST);
     }
 
-    /// Writes the unscaled values from `startRow` on into `values`, and returns the number of deferred rows.
-    int parseNumbers(
+    /// Returns whether the numbers are all NULL, or valid, unsigned and of up to 8 bytes. It then has converted them,
+    /// with half the operations of [#parseNumbers].
+    boolean parseShortNumbers(
             FieldBlock block,
-            int startRow,
+            long[] words,
             long[] values,
             NullRule nullRule,
             int scale,
             byte separator,
             long maxMagnitude) {
-        int deferredCount = 0;
-        for (int firstRow = startRow; firstRow < block.rowCount(); firstRow += FieldWords.STEP_ROW_COUNT) {
-            int count = Math.min(block.rowCount() - firstRow, FieldWords.STEP_ROW_COUNT);
-            fields.gatherTrailingWords(block, firstRow, count);
-            parseWords(fields.words, lowWords, count, 0, scale, separator);
-            if (fields.hasLongerField(count, Long.BYTES)) {
-                FieldWords.gatherBeforeEnds(block, firstRow, count, 2 * Long.BYTES, highWords);
-                parseWords(highWords, highWords, count, Long.BYTES, 0, separator);
-                addHighWords(count, Digits.getPowerOfTen(scale == 0 ? Long.BYTES : Long.BYTES - 1));
-            }
-            if (!finishValues(count, getMinLength(scale), maxMagnitude, values, block.firstRow() + firstRow)) {
-                deferredCount = fields.deferFailures(block, firstRow, count, nullRule, deferredCount);
-            }
+        int count = block.rowCount();
+        return parseShortWords(words, count, scale, separator, maxMagnitude, values, block.firstRow())
+                || !fields.hasFailure(count)
+                || fields.deferFailures(block, nullRule) == 0;
+    }
+
+    /// Writes the unscaled values into `values`, and returns the number of deferred rows.
+    int parseNumbers(
+            FieldBlock block,
+            long[] words,
+            long[] values,
+            NullRule nullRule,
+            int scale,
+            byte separator,
+            long maxMagnitude) {
+        int count = block.rowCount();
+        parseWords(words, lowWords, count, 0, scale, separator);
+        if (fields.hasLongerField(count, Long.BYTES)) {
+            parseWords(
+                    fields.loadWords(block, WordPosition.SECOND_TO_LAST, highWords),
+                    highWords,
+                    count,
+                    Long.BYTES,
+                    0,
+                    separator);
+            addHighWords(count, Digits.getPowerOfTen(scale == 0 ? Long.BYTES : Long.BYTES - 1));
         }
-        return deferredCount;
+        return finishValues(count, getMinLength(scale), maxMagnitude, values, block.firstRow())
+                ? 0
+                : fields.deferFailures(block, nullRule);
     }
 
     /// Marks the other fields as failures. Returns false if there are any, which an unused lane can cause too.
     private boolean parseShortWords(
-            int count, int scale, byte separator, long maxMagnitude, long[] values, int firstValue) {
+            long[] words, int count, int scale, byte separator, long maxMagnitude, long[] values, int firstValue) {
         long integerBytes = maskIntegerBytes(scale);
         long separatorByte = integerBytes & ~(integerBytes >>> 8);
         long template = Words.ZERO_DIGITS ^ (Words.broadcastByte(separator ^ '0') & separatorByte);
         // Adding this sets the high bit of a digit above 9, and of a separator that differs.
         long bias = (0x76 * Words.LOW_BITS) | (separatorByte & ~Words.HIGH_BITS);
         long minLength = getMinLength(scale);
-        long[] words = fields.words;
         long[] failures = fields.failures;
         LongVector errors = LongVector.zero(SPECIES);
         for (int row = 0; row < count; row += LANE_COUNT) {

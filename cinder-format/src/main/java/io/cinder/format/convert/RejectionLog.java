@@ -68,6 +68,13 @@ public final class RejectionLog {
         fatalRow = fatalRow != null ? fatalRow : other.fatalRow;
     }
 
+    public void clear() {
+        detailsByOffset.clear();
+        fatalRow = null;
+        rowCount = 0;
+        startMessage(0);
+    }
+
     public void startMessage(int offset) {
         messageStart = offset;
         messageRowCount = 0;

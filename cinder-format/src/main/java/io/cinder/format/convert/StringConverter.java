@@ -25,8 +25,8 @@ final class StringConverter implements FastConverter {
 
     @Override
     public int convertFields(FieldBlock block) {
-        interner.reviewHitRate(block.firstRow());
-        return kernel == null ? convertEachField(block) : convertSteps(block, kernel);
+        interner.reviewHitRate(block.rowCount());
+        return kernel == null ? convertEachField(block) : convertWords(block, kernel);
     }
 
     @Override
@@ -44,33 +44,30 @@ final class StringConverter implements FastConverter {
         return deferredCount;
     }
 
-    private int convertSteps(FieldBlock block, StringKernel kernel) {
+    private int convertWords(FieldBlock block, StringKernel kernel) {
+        FieldWords fields = kernel.findFields(block, interner, vector.getCodes());
+        if (!fields.hasFailure(block.rowCount())) {
+            return 0;
+        }
         int deferredCount = 0;
-        for (int firstRow = 0; firstRow < block.rowCount(); firstRow += FieldWords.STEP_ROW_COUNT) {
-            int count = Math.min(block.rowCount() - firstRow, FieldWords.STEP_ROW_COUNT);
-            FieldWords fields = kernel.findFields(block, firstRow, count, interner, vector.getCodes());
-            for (int index = 0; index < count; index += Long.SIZE) {
-                long misses = fields.storeNulls(nullRule, block.firstRow() + firstRow, index, count);
-                if (misses != 0) {
-                    deferredCount = ByteMasks.appendPositions(
-                            convertMisses(block, kernel, firstRow, index, misses),
-                            firstRow + index,
-                            block.deferredRows(),
-                            deferredCount);
-                }
+        for (int index = 0; index < block.rowCount(); index += Long.SIZE) {
+            long misses = fields.storeNulls(nullRule, block.firstRow(), index, block.rowCount());
+            long deferred = misses == 0 ? 0 : convertMisses(block, kernel, index, misses);
+            if (deferred != 0) {
+                deferredCount = ByteMasks.appendPositions(deferred, index, block.deferredRows(), deferredCount);
             }
         }
         return deferredCount;
     }
 
-    /// Returns the deferred ones of `misses`, which marks fields from `firstIndex` of the step at `firstRow`.
-    private long convertMisses(FieldBlock block, StringKernel kernel, int firstRow, int firstIndex, long misses) {
+    /// Returns the deferred ones of `misses`, which marks fields from `firstIndex` on.
+    private long convertMisses(FieldBlock block, StringKernel kernel, int firstIndex, long misses) {
         long deferred = 0;
-        long skipped = kernel.internFields(
-                firstIndex, misses, maxLengthBytes, interner, vector.getCodes(), block.firstRow() + firstRow);
+        long skipped =
+                kernel.internFields(firstIndex, misses, maxLengthBytes, interner, vector.getCodes(), block.firstRow());
         for (long remaining = skipped; remaining != 0; remaining &= remaining - 1) {
             int index = firstIndex + Long.numberOfTrailingZeros(remaining);
-            if (!convertField(block, firstRow + index)) {
+            if (!convertField(block, index)) {
                 deferred |= Long.lowestOneBit(remaining);
             }
         }

@@ -5,6 +5,7 @@ import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.Words;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Adds strings to a dictionary, with one entry and one UTF-8 validation per distinct value where that pays. Reused
 /// from batch to batch; not thread-safe.
@@ -40,11 +41,15 @@ public final class StringInterner {
             .toArray();
 
     private StringDictionary dictionary = new StringDictionary();
-    /// Dictionary codes plus one. 0 is an empty slot.
+    /// *Entries*: dictionary codes plus one. 0 is an empty slot.
     private char[] slots = new char[0];
-    /// Two words for each slot value. Those of the empty slot match no string.
+
+    /// Two words for each entry. Those of the empty slot match no string.
     private long[] keys = {0, Long.MIN_VALUE};
     private int hashShift;
+    private int rowCount;
+    private @Nullable TinyStringTable tinyTable;
+    private int tinyEntryCount;
     private boolean deduplicating;
 
     /// Starts on an empty dictionary. The cost is proportional to `expectedRowCount`, so small batches stay cheap.
@@ -58,26 +63,65 @@ public final class StringInterner {
         dictionary = emptyDictionary;
         hashShift = Long.SIZE - slotBits;
         deduplicating = true;
+        rowCount = 0;
+        tinyEntryCount = 0;
     }
 
-    /// Stops deduplicating if over 31 in 32 of the `rowCount` rows so far were distinct.
-    public void reviewHitRate(int rowCount) {
+    /// Stops deduplicating if over 31 in 32 of the rows so far were distinct, and counts the rows that follow.
+    public void reviewHitRate(int nextRowCount) {
         if (rowCount >= SAMPLE_ROW_COUNT && dictionary.getEntryCount() > rowCount - rowCount / 32) {
             deduplicating = false;
         }
+        rowCount += nextRowCount;
     }
 
     int getHashShift() {
         return hashShift;
     }
 
+    /// Returns a table with the short entries, or null if they are too many.
+    @Nullable
+    TinyStringTable findTinyTable() {
+        int entryCount = dictionary.getEntryCount();
+        if (entryCount == 0 || entryCount > TinyStringTable.MAX_ENTRY_COUNT) {
+            return null;
+        }
+        if (tinyTable == null) {
+            tinyTable = new TinyStringTable();
+        }
+        if (entryCount != tinyEntryCount) {
+            tinyEntryCount = entryCount;
+            tinyTable.clear();
+            for (int code = 0; code < entryCount; code++) {
+                int offset = dictionary.getOffsets()[code];
+                int length = dictionary.getLength(code);
+                long head = readHead(dictionary.getBytes(), offset, length);
+                // An escaped field or a default can equal the NULL marker.
+                if (length <= MAX_SHORT_BYTES && head != NULL_MARKER_HEAD) {
+                    tinyTable.addEntry(code, head, readTail(dictionary.getBytes(), offset, length));
+                }
+            }
+            tinyTable.indexEntries();
+        }
+        return tinyTable;
+    }
+
     /// Writes the code in each slot of `lookups` to `codes`, and replaces the slot with 0 if that is the key's code.
+    ///
+    /// Two short loops keep more cache misses in flight than one long one.
     void findKeys(long[] heads, long[] tails, long[] lookups, int count, int[] codes, int codeOffset) {
+        char[] entries = slots;
         for (int index = 0; index < count; index++) {
-            int entry = slots[(int) lookups[index]];
-            codes[codeOffset + index] = entry - 1;
-            int keyIndex = 2 * entry;
-            lookups[index] = (keys[keyIndex] ^ heads[index]) | (keys[keyIndex + 1] ^ tails[index]);
+            codes[codeOffset + index] = entries[(int) lookups[index]] - 1;
+        }
+        compareKeys(heads, tails, lookups, count, codes, codeOffset);
+    }
+
+    private void compareKeys(long[] heads, long[] tails, long[] differences, int count, int[] codes, int codeOffset) {
+        long[] words = keys;
+        for (int index = 0; index < count; index++) {
+            int keyIndex = 2 * codes[codeOffset + index] + 2;
+            differences[index] = (words[keyIndex] ^ heads[index]) | (words[keyIndex + 1] ^ tails[index]);
         }
     }
 
@@ -164,7 +208,11 @@ public final class StringInterner {
     }
 
     private int computeSlot(long head, long tail) {
-        return (int) (((head + tail * TAIL_MULTIPLIER) * HASH_MULTIPLIER) >>> hashShift);
+        return (int) (hashKey(head, tail) >>> hashShift);
+    }
+
+    static long hashKey(long head, long tail) {
+        return (head + tail * TAIL_MULTIPLIER) * HASH_MULTIPLIER;
     }
 
     /// Writes two whole words, for which the dictionary's padding has room.

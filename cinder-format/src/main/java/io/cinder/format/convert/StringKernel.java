@@ -1,5 +1,6 @@
 package io.cinder.format.convert;
 
+import io.cinder.core.batch.VectorSupport;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -14,25 +15,31 @@ final class StringKernel {
 
     private final FieldWords fields;
     private final long[] lengths;
-    private final long[] heads;
-    private final long[] tails;
-
+    private final long[] secondWords = FieldWords.allocateArray();
     /// Each field's slot, and then the difference between its key and the cached one.
     private final long[] lookups;
+
+    private long[] heads = secondWords;
+    private long[] tails = secondWords;
 
     StringKernel(FieldWords fields) {
         this.fields = fields;
         lengths = fields.lengths;
-        heads = fields.words;
-        tails = fields.secondWords;
         lookups = fields.failures;
     }
 
-    /// Writes the codes of the cached fields among `count` rows of a block. In the result, the others are failures.
-    FieldWords findFields(FieldBlock block, int firstRow, int count, StringInterner interner, int[] codes) {
-        fields.gatherLeadingWords(block, firstRow, count);
-        computeKeys(count, interner.getHashShift());
-        interner.findKeys(heads, tails, lookups, count, codes, block.firstRow() + firstRow);
+    /// Writes the codes of the cached fields of a block. In the result, the others are failures.
+    FieldWords findFields(FieldBlock block, StringInterner interner, int[] codes) {
+        int count = block.rowCount();
+        heads = fields.loadFields(block, WordPosition.FIRST);
+        tails = fields.loadWords(block, WordPosition.SECOND, secondWords);
+        TinyStringTable tinyTable = VectorSupport.HAS_BYTE_PERMUTATION ? interner.findTinyTable() : null;
+        computeKeys(count, tinyTable == null ? interner.getHashShift() : 0);
+        if (tinyTable == null) {
+            interner.findKeys(heads, tails, lookups, count, codes, block.firstRow());
+        } else {
+            tinyTable.findKeys(heads, tails, lookups, count, codes, block.firstRow());
+        }
         return fields;
     }
 

@@ -23,6 +23,12 @@ public final class Workspace {
         return rowOffsets[rowIndex];
     }
 
+    /// Returns null unless vector kernels convert the fields.
+    @Nullable
+    FieldWords getFieldWords() {
+        return VectorSupport.isPreferred() ? fields : null;
+    }
+
     FieldTable getTable() {
         return table;
     }

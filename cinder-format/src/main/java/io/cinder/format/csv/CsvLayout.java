@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 /// @param optionalFieldCount the number of trailing fields that a record may omit, all together
 public record CsvLayout(CsvSyntax syntax, FieldMapping mapping, int optionalFieldCount, EmptyRowAction emptyRowAction)
         implements Tokenizer.Factory {
+    public static final int SPACING_DECIDED = -1;
+
     /// The fields of one row can all start with a space by chance, but not those of many.
     private static final int SPACING_SAMPLE_COUNT = 1_000;
 
@@ -55,17 +57,25 @@ public record CsvLayout(CsvSyntax syntax, FieldMapping mapping, int optionalFiel
     /// Fails if the first records have a space after each of several separators, and a string would keep one.
     ///
     /// @param hasSpacedHeader without this evidence, the spaces before a single column may belong to its values
-    public void checkSpacing(
-            List<Column> columns, byte[] buffer, int start, int end, boolean last, boolean hasSpacedHeader) {
+    /// @param earlierSpaceCount the result for the preceding records, or 0
+    /// @return the number of spaces so far, or [#SPACING_DECIDED] if later records need no check
+    public int checkSpacing(
+            List<Column> columns,
+            byte[] buffer,
+            int start,
+            int end,
+            boolean last,
+            boolean hasSpacedHeader,
+            int earlierSpaceCount) {
         CsvCursor cursor = new CsvCursor(syntax);
         cursor.setInput(buffer, start, end);
-        int spaceCount = 0;
+        int spaceCount = earlierSpaceCount;
         while (spaceCount < SPACING_SAMPLE_COUNT && cursor.getPosition() < end) {
             // A quoted field cannot start with a space, so it is no evidence either way.
             if (cursor.readField() == CsvCursor.Terminator.SEPARATOR
                     && (cursor.getPosition() == end || buffer[cursor.getPosition()] != syntax.quote())) {
                 if (cursor.getPosition() == end || buffer[cursor.getPosition()] != ' ') {
-                    return;
+                    return SPACING_DECIDED;
                 }
                 spaceCount++;
             }
@@ -82,6 +92,8 @@ public record CsvLayout(CsvSyntax syntax, FieldMapping mapping, int optionalFiel
                     "The rows '%s' have a space after every separator; set trim_space to true to remove the spaces, or to false to store them"
                             .formatted(Excerpts.formatBytes(buffer, start, cursor.getPosition())));
         }
+        // Quoted fields give no evidence, and looking for it in all of them would parse the input twice.
+        return spaceCount == earlierSpaceCount || spaceCount >= SPACING_SAMPLE_COUNT ? SPACING_DECIDED : spaceCount;
     }
 
     int getRequiredFieldCount() {

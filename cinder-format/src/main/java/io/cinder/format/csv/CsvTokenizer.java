@@ -20,6 +20,9 @@ final class CsvTokenizer implements Tokenizer {
 
     private static final int MIN_BLOCK_BYTES = 32 << 10;
 
+    /// Rows beyond [FieldTable#MAX_ROW_COUNT] would be indexed twice.
+    private static final int TARGET_ROW_COUNT = FieldTable.MAX_ROW_COUNT / 8 * 7;
+
     private final CsvSyntax syntax;
     private final CsvLayout layout;
     private final FieldTable table;
@@ -29,7 +32,9 @@ final class CsvTokenizer implements Tokenizer {
     private final boolean isIndexable;
     private byte[] buffer = new byte[0];
     private boolean isNearRowLimit;
-    private int inputBytes;
+    /// The mean of the last indexed block.
+    private int rowBytes = Long.SIZE;
+
     private int limit;
 
     CsvTokenizer(CsvLayout layout, FieldTable table, RejectionLog rejections) {
@@ -63,7 +68,6 @@ final class CsvTokenizer implements Tokenizer {
     @Override
     public void setInput(byte[] buffer, int start, int end) {
         this.buffer = buffer;
-        inputBytes = end - start;
         limit = end;
         cursor.setInput(buffer, start, end);
     }
@@ -82,11 +86,13 @@ final class CsvTokenizer implements Tokenizer {
     public void readRecords() throws MalformedRecordException {
         int start = cursor.getPosition();
         if (isIndexable && table.getRowCount() == 0 && limit - start >= MIN_INDEXED_BYTES) {
-            int blockEnd = ByteSearch.findLast(
-                            buffer, start, Math.min(start + getBlockBytes(), limit), syntax.lineDelimiter()[0])
-                    + 1;
-            if (blockEnd > start && indexer.indexBlock(buffer, start, blockEnd, layout, table)) {
-                cursor.setInput(buffer, blockEnd, limit);
+            // Equal blocks leave no short one at the end.
+            int blockBytes = Math.ceilDiv(limit - start, Math.ceilDiv(limit - start, getBlockBytes()));
+            int blockEnd = ByteSearch.findLast(buffer, start, start + blockBytes, syntax.lineDelimiter()[0]) + 1;
+            int indexedEnd = blockEnd > start ? indexer.indexBlock(buffer, start, blockEnd, layout, table) : start;
+            if (indexedEnd > start) {
+                rowBytes = (indexedEnd - start) / table.getRowCount();
+                cursor.setInput(buffer, indexedEnd, limit);
             }
         }
         while (hasRemaining() && !table.isFull()) {
@@ -125,13 +131,13 @@ final class CsvTokenizer implements Tokenizer {
         return false;
     }
 
-    /// A batch can exceed its row limit by one block, so a block is a small part of the input. Columns without a field
-    /// take memory but no input, and shorten it further.
+    /// A batch can exceed its row limit by one block, so a block is small near that limit. Columns without a field take
+    /// memory but no input, and shorten it further.
     private int getBlockBytes() {
         int columnsPerField =
                 layout.mapping().fieldByColumn().length / layout.mapping().fieldCount();
-        return Math.clamp(isNearRowLimit ? 0 : inputBytes / 16, MIN_BLOCK_BYTES, MAX_BLOCK_BYTES)
-                / Math.max(columnsPerField, 1);
+        int maxBytes = (isNearRowLimit ? MIN_BLOCK_BYTES : MAX_BLOCK_BYTES) / Math.max(columnsPerField, 1);
+        return (int) Math.min(maxBytes, (long) rowBytes * TARGET_ROW_COUNT);
     }
 
     /// Concatenated files have a byte order mark before the first line of each.

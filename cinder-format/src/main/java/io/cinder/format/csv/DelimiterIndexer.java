@@ -1,5 +1,6 @@
 package io.cinder.format.csv;
 
+import io.cinder.core.batch.VectorSupport;
 import io.cinder.format.convert.FieldTable;
 import io.cinder.format.scan.ByteCompression;
 import io.cinder.format.scan.ByteMasks;
@@ -15,6 +16,11 @@ final class DelimiterIndexer {
     /// All ones if a quote, or a carriage return, has a meaning under the syntax; otherwise 0.
     private final long quoteFilter;
     private final long carriageReturnFilter;
+    private final ByteCompression.Stops specialBytes;
+
+    /// No block so far had a quote or a carriage return.
+    private boolean expectsPlainText = VectorSupport.HAS_BYTE_PERMUTATION;
+
     private int lineEndByteCount;
     private boolean hasQuotes;
 
@@ -24,27 +30,30 @@ final class DelimiterIndexer {
         lineDelimiter = syntax.lineDelimiter()[0];
         quoteFilter = syntax.quoting() == CsvSyntax.Quoting.NONE ? 0 : -1;
         carriageReturnFilter = syntax.hasDefaultLineDelimiter() ? -1 : 0;
+        specialBytes = new ByteCompression.Stops(syntax.quote(), (byte) '\r');
     }
 
-    /// Fills the empty `table` with the lines of a block that ends with a line delimiter. Returns false, and leaves the
-    /// table empty, if the block is not regular.
-    boolean indexBlock(byte[] buffer, int start, int end, CsvLayout layout, FieldTable table) {
+    /// Fills the empty `table` with the first lines of a block that ends with a line delimiter, and returns their end.
+    /// Returns `start`, and leaves the table empty, if the block is not regular.
+    int indexBlock(byte[] buffer, int start, int end, CsvLayout layout, FieldTable table) {
         if (syntax.containsEscape(buffer, start, end)) {
-            return false;
+            return start;
         }
+        // A first line with a special byte spares the plain attempt.
+        expectsPlainText &= buffer[start] != syntax.quote() && buffer[end - 2] != '\r';
         int delimiterCount = indexDelimiters(buffer, start, end, table);
         int[] bounds = table.getBounds();
         // CR and LF are both indexed, so that a CRLF row has one more, empty, field that nothing reads.
         boolean crlf = carriageReturnFilter != 0 && end - start >= 2 && buffer[end - 2] == '\r';
         int lineEndLength = crlf ? 2 : 1;
         if (delimiterCount == 0 || lineEndByteCount % lineEndLength != 0) {
-            return false;
+            return start;
         }
         int rowCount = lineEndByteCount / lineEndLength;
         int rowStride = delimiterCount / rowCount;
         int fieldCount = rowStride - lineEndLength + 1;
         if (delimiterCount % rowCount != 0 || !layout.acceptsFieldCount(fieldCount)) {
-            return false;
+            return start;
         }
         for (int index = rowStride; index <= delimiterCount; index += rowStride) {
             int lineEnd = bounds[index];
@@ -54,11 +63,12 @@ final class DelimiterIndexer {
                     || ByteOrderMarks.isMarkAt(buffer, previousLineEnd + 1)
                     || buffer[lineEnd] != lineDelimiter
                     || (crlf && buffer[lineEnd - 1] != '\r')) {
-                return false;
+                return start;
             }
         }
+        rowCount = Math.min(rowCount, FieldTable.MAX_ROW_COUNT);
         table.setIndexedRows(rowCount, fieldCount, rowStride, hasQuotes ? syntax.quote() : FieldTable.NO_QUOTE);
-        return true;
+        return bounds[rowCount * rowStride] + 1;
     }
 
     /// Adds the line at `start` to the paired rows of `table` if it is regular and has no quote or carriage return.
@@ -100,6 +110,18 @@ final class DelimiterIndexer {
 
     /// Returns the number of delimiters, or 0 if a quote is undeclared, doubled, unclosed or inside a field.
     private int indexDelimiters(byte[] buffer, int start, int end, FieldTable table) {
+        if (expectsPlainText && VectorSupport.isPreferred()) {
+            int[] bounds = table.reserveBounds(1 + end - start);
+            ByteCompression.MatchCounts counts =
+                    ByteCompression.listMatches(buffer, start, end, separator, lineDelimiter, specialBytes, bounds);
+            if (counts != null) {
+                bounds[0] = start - 1;
+                lineEndByteCount = counts.secondCount();
+                hasQuotes = false;
+                return counts.totalCount();
+            }
+            expectsPlainText = false;
+        }
         int maskCount = Math.ceilDiv(end - start, ByteMasks.BLOCK_BYTES);
         long[] delimiterMasks = table.getScratch().reserveMasks(1, maskCount)[0];
         if (!markDelimiters(buffer, start, end, delimiterMasks, maskCount)) {

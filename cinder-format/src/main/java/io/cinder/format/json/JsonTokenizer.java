@@ -7,7 +7,6 @@ import io.cinder.format.convert.FieldTable;
 import io.cinder.format.convert.MalformedRecordException;
 import io.cinder.format.convert.RejectionLog;
 import io.cinder.format.convert.Tokenizer;
-import io.cinder.format.scan.ByteCompression;
 import io.cinder.format.scan.ByteSearch;
 import io.cinder.format.value.Excerpts;
 import io.cinder.format.value.InvalidValueException;
@@ -59,7 +58,7 @@ public final class JsonTokenizer implements Tokenizer {
         records = new RecordSequence(layout.lineDelimiter());
         rootRows = new RecordSequence(layout.lineDelimiter());
         rowScanner = new JsonScanner(layout.fields(), mapping.fieldCount(), table);
-        indexer = ByteCompression.IS_VECTORIZED && VectorSupport.isPreferred() && layout.root() == null
+        indexer = VectorSupport.isPermutationPreferred() && layout.root() == null
                 ? new SkeletonIndexer(rowScanner, table, mapping.fieldCount())
                 : null;
         if (layout.root() == null) {

@@ -8,7 +8,7 @@ import io.cinder.format.scan.ByteSearch;
 import java.util.Arrays;
 
 /// Locates the fields of the records that repeat a *template*, without a step per member. Requires
-/// [ByteCompression#IS_VECTORIZED]; not thread-safe.
+/// [VectorSupport#HAS_BYTE_PERMUTATION]; not thread-safe.
 ///
 /// The template is a record that the [JsonScanner] has read and that became a row. A record's *skeleton* is its text
 /// without the scalar values. With the template's skeleton and valid values, a record is valid too, and its n-th value

@@ -82,7 +82,7 @@ final class ColumnChunkReader {
 
     /// Converts at most [PhysicalValues#MAX_VALUE_COUNT] rows, which [#prepareRows] must cover.
     void readRows(ColumnVector vector, int firstRow, int endRow, RejectionHandler handler) {
-        interner.reviewHitRate(firstRow);
+        interner.reviewHitRate(endRow - firstRow);
         convertValues(requireNonNull(currentPage), endRow - firstRow, vector, firstRow, handler);
         pageIndex += endRow - firstRow;
     }

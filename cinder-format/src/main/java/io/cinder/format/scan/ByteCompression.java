@@ -2,34 +2,27 @@ package io.cinder.format.scan;
 
 import io.cinder.core.batch.VectorClasses;
 import io.cinder.core.batch.VectorSupport;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
 /// Collects the bytes, or the positions, that the [ByteMasks] of consecutive blocks mark. Each method writes up to 64
 /// bytes beyond its result.
 public final class ByteCompression {
-    /// Whether one instruction compresses a block. The Vector API has no query for that, and its emulation allocates.
-    public static final boolean IS_VECTORIZED =
-            VectorSupport.IS_ENABLED && VectorMatcher.LANE_COUNT == ByteMasks.BLOCK_BYTES && hasCpuFlag("avx512_vbmi2");
-
     private ByteCompression() {}
 
-    /// Copies the marked bytes of the blocks from `start` on, and returns their count. Requires [#IS_VECTORIZED].
+    /// Copies the marked bytes of the blocks from `start` on, and returns their count. Requires
+    /// [VectorSupport#HAS_BYTE_PERMUTATION].
     public static int copyBytes(byte[] buffer, int start, long[] masks, int maskCount, byte[] target) {
         return VectorKernel.copyBytes(buffer, start, masks, maskCount, target);
     }
 
     /// Lists the marked offsets of the blocks from `start` on, and returns their end in `positions`.
     public static int listPositions(int start, long[] masks, int maskCount, int[] positions, int firstIndex) {
-        if (IS_VECTORIZED && VectorSupport.isPreferred()) {
+        if (VectorSupport.isPermutationPreferred()) {
             return VectorKernel.listPositions(start, masks, maskCount, positions, firstIndex);
         }
         int end = firstIndex;
@@ -39,14 +32,19 @@ public final class ByteCompression {
         return end;
     }
 
-    private static boolean hasCpuFlag(String flag) {
-        try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
-            return lines.filter(line -> line.startsWith("flags")).limit(1).anyMatch(line -> line.contains(flag));
-        } catch (IOException | UncheckedIOException _) {
-            // Only Linux has the file.
-            return false;
-        }
+    /// Lists the offsets of `first` and `second` from `start` to `end` in one pass, from index 1 of `positions` on.
+    /// Requires [VectorSupport#HAS_BYTE_PERMUTATION].
+    ///
+    /// @param positions has room for an offset of each byte, and for 64 more
+    /// @return the counts of all matches and of `second`, or null if the range may have one of the `stops`
+    public static @Nullable MatchCounts listMatches(
+            byte[] buffer, int start, int end, byte first, byte second, Stops stops, int[] positions) {
+        return VectorKernel.listMatches(buffer, start, end, first, second, stops, positions);
     }
+
+    public record Stops(byte first, byte second) {}
+
+    public record MatchCounts(int totalCount, int secondCount) {}
 
     /// A separate class, so that it is not loaded without the Vector API.
     private static final class VectorKernel {
@@ -65,6 +63,35 @@ public final class ByteCompression {
                 end += Long.bitCount(masks[index]);
             }
             return end;
+        }
+
+        static @Nullable MatchCounts listMatches(
+                byte[] buffer, int start, int end, byte first, byte second, Stops stops, int[] positions) {
+            int count = 1;
+            int secondCount = 0;
+            long stopBits = 0;
+            byte firstStop = stops.first();
+            byte secondStop = stops.second();
+            for (int offset = start; offset < end; offset += ByteMasks.BLOCK_BYTES) {
+                ByteVector bytes = VectorClasses.BYTES.cast(ByteVector.fromArray(BYTES, buffer, offset));
+                long range = ByteMasks.maskRange(offset, end);
+                long seconds = bytes.eq(second).toLong() & range;
+                long mask = (bytes.eq(first).toLong() & range) | seconds;
+                stopBits |= bytes.eq(firstStop).or(bytes.eq(secondStop)).toLong() & range;
+                secondCount += Long.bitCount(seconds);
+                int next = count;
+                count += Long.bitCount(mask);
+                do {
+                    ByteVector lanes = LANE_INDEXES.compress(VectorMask.fromLong(BYTES, mask));
+                    VectorClasses.INTEGERS
+                            .cast(VectorClasses.BYTES.cast(lanes).convertShape(VectorOperators.B2I, POSITIONS, 0))
+                            .add(offset)
+                            .intoArray(positions, next);
+                    next += POSITION_COUNT;
+                    mask = Long.expand(-1L << POSITION_COUNT, mask);
+                } while (mask != 0);
+            }
+            return stopBits == 0 ? new MatchCounts(count - 1, secondCount) : null;
         }
 
         static int listPositions(int start, long[] masks, int maskCount, int[] positions, int firstIndex) {

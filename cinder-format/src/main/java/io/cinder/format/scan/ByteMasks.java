@@ -21,12 +21,12 @@ public final class ByteMasks {
                 : matchByWords(buffer, offset, value);
     }
 
-    /// Requires [ByteCompression#IS_VECTORIZED].
+    /// Requires [VectorSupport#HAS_BYTE_PERMUTATION].
     public static long matchControlBytes(byte[] buffer, int offset) {
         return VectorMatcher.matchRange(buffer, offset, (byte) 0, (byte) ' ');
     }
 
-    /// Requires [ByteCompression#IS_VECTORIZED].
+    /// Requires [VectorSupport#HAS_BYTE_PERMUTATION].
     public static long matchDigits(byte[] buffer, int offset) {
         return VectorMatcher.matchRange(buffer, offset, (byte) '0', (byte) 10);
     }

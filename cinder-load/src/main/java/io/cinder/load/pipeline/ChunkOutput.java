@@ -12,6 +12,7 @@ import io.cinder.sql.expression.StringLimit;
 import io.cinder.storage.segment.EncodedSegment;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Collects the segments of one chunk's batches, for a table and its materialized views. One thread uses it.
 ///
@@ -25,11 +26,17 @@ public final class ChunkOutput {
         }
     }
 
+    /// The part of a workspace that packed rows and their sort may take.
+    private static final int MAX_APPENDED_CHUNK_COUNT = 2;
+
     private final TableSchema schema;
     private final List<ViewAggregator> views;
     private final TaskWorkspace workspace;
     private List<EncodedSegment> segments = new ArrayList<>();
     private long nextPosition;
+    /// The last batch of the packed rows, which has their dictionaries; null if there are none.
+    private @Nullable ColumnBatch appendedBatch;
+
     private long sizeBytes;
     private long lastBatchBytes;
     private long mergedBytes;
@@ -63,6 +70,34 @@ public final class ChunkOutput {
             added = new ArrayList<>(added);
             added.set(0, added.getFirst().withViewDeltas(encodeDeltas(batch)));
         }
+        addSegments(added);
+    }
+
+    /// Packs `batch` for a later [#encodeAppendedRows], or encodes the packed rows now if they fill the workspace.
+    /// Returns whether packed rows remain, whose dictionaries the next batch must then continue.
+    boolean appendBatch(ColumnBatch batch) {
+        if (batch.getRowCount() > 0) {
+            if (appendedBatch == null) {
+                workspace.encoder.startRows();
+            }
+            appendedBatch = batch;
+            workspace.encoder.appendBatch(schema, batch);
+            if (workspace.encoder.getAppendedBytes() > (long) MAX_APPENDED_CHUNK_COUNT * workspace.getChunkBytes()) {
+                encodeAppendedRows();
+            }
+        }
+        return appendedBatch != null;
+    }
+
+    void encodeAppendedRows() {
+        ColumnBatch batch = appendedBatch;
+        if (batch != null) {
+            appendedBatch = null;
+            addSegments(workspace.encoder.encodeAppendedRows(schema, stringBytes -> reserveMemory(batch, stringBytes)));
+        }
+    }
+
+    private void addSegments(List<EncodedSegment> added) {
         segments.addAll(added);
         lastBatchBytes = sumSizeBytes(added);
         sizeBytes += lastBatchBytes;

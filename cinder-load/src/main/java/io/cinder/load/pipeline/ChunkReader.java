@@ -9,8 +9,10 @@ import io.cinder.format.InputDecoder;
 import io.cinder.format.InputOptions;
 import io.cinder.format.RecordSplitter;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,17 @@ public final class ChunkReader implements AutoCloseable {
             boolean hasMoreOutput,
             long retainedBytes) {}
 
+    /// A window, its field bounds and its vectors take about a third of an L2 cache.
+    private static final int WINDOW_BYTES = 128 << 10;
+
+    /// A copied piece is still in the L1 cache when it is hashed.
+    private static final int PIECE_BYTES = 8 << 10;
+
     private final Consumer<ByteBuffer> onPayload;
+    /// The input that is not yet copied, within a call without a decoder.
+    private final Queue<ByteBuffer> fragments = new ArrayDeque<>();
+
+    private int queuedBytes;
     private @Nullable InputDecoder decoder;
     private byte[] incompleteRecord = new byte[0];
     private boolean hasAllInput;
@@ -47,10 +59,56 @@ public final class ChunkReader implements AutoCloseable {
     /// Consumes `input`, and puts the next chunk into `workspace`.
     public Step readChunk(
             List<ByteBuffer> input, boolean isLastInput, @Nullable RecordSplitter splitter, TaskWorkspace workspace) {
+        addInput(input, isLastInput);
+        return readBytes(decoder == null ? queuedBytes : workspace.getChunkBytes(), splitter, workspace);
+    }
+
+    /// Like [#readChunk], but passes the chunk to `onWindow` in pieces that overwrite each other in the CPU cache.
+    /// Returns the step of the last piece.
+    Step readWindows(
+            List<ByteBuffer> input,
+            boolean isLastInput,
+            @Nullable RecordSplitter splitter,
+            TaskWorkspace workspace,
+            Consumer<InputChunk> onWindow) {
+        addInput(input, isLastInput);
+        int remainingBytes = decoder == null ? queuedBytes : workspace.getChunkBytes();
+        while (true) {
+            // Doubling for a long record keeps the search for its end linear.
+            int windowBytes = Math.max(WINDOW_BYTES, incompleteRecord.length);
+            int maxBytes = remainingBytes < windowBytes + windowBytes / 2 ? remainingBytes : windowBytes;
+            Step step = readBytes(maxBytes, splitter, workspace);
+            if (step.chunk() != null) {
+                onWindow.accept(step.chunk());
+            }
+            remainingBytes -= maxBytes;
+            if (remainingBytes == 0 || (decoder != null && !step.hasMoreOutput())) {
+                return step;
+            }
+        }
+    }
+
+    private void addInput(List<ByteBuffer> input, boolean isLastInput) {
         hasAllInput |= isLastInput;
+        for (ByteBuffer fragment : input) {
+            if (decoder != null) {
+                decoder.addInput(fragment);
+            } else if (fragment.hasRemaining()) {
+                fragments.add(fragment);
+                queuedBytes += fragment.remaining();
+            }
+        }
+        if (decoder != null && hasAllInput) {
+            decoder.endInput();
+        }
+    }
+
+    private Step readBytes(int maxBytes, @Nullable RecordSplitter splitter, TaskWorkspace workspace) {
         int start = INPUT_OFFSET + incompleteRecord.length;
-        int end = decoder == null ? copyInput(input, workspace, start) : decodeInput(decoder, input, workspace, start);
-        byte[] buffer = workspace.getBuffer();
+        byte[] buffer = workspace.ensureCapacity(incompleteRecord.length + maxBytes);
+        int end = decoder == null
+                ? copyInput(buffer, start, start + maxBytes)
+                : decodeInput(decoder, buffer, start, start + maxBytes);
         InputChunk chunk = null;
         int consumedEnd = end;
         if (splitter != null) {
@@ -78,29 +136,24 @@ public final class ChunkReader implements AutoCloseable {
         }
     }
 
-    private int copyInput(List<ByteBuffer> input, TaskWorkspace workspace, int start) {
-        int sizeBytes = 0;
-        for (ByteBuffer fragment : input) {
-            sizeBytes += fragment.remaining();
+    private int copyInput(byte[] buffer, int start, int end) {
+        int position = start;
+        while (position < end) {
+            ByteBuffer fragment = fragments.element();
+            int length = Math.min(Math.min(fragment.remaining(), end - position), PIECE_BYTES);
+            fragment.get(buffer, position, length);
+            onPayload.accept(ByteBuffer.wrap(buffer, position, length));
+            position += length;
+            if (!fragment.hasRemaining()) {
+                fragments.remove();
+            }
         }
-        ByteBuffer target =
-                ByteBuffer.wrap(workspace.ensureCapacity(incompleteRecord.length + sizeBytes), start, sizeBytes);
-        for (ByteBuffer fragment : input) {
-            ByteBuffer copy = target.slice(target.position(), fragment.remaining());
-            target.put(fragment);
-            onPayload.accept(copy);
-        }
-        ended = hasAllInput;
-        return start + sizeBytes;
+        queuedBytes -= end - start;
+        ended = hasAllInput && queuedBytes == 0;
+        return end;
     }
 
-    private int decodeInput(InputDecoder decoder, List<ByteBuffer> input, TaskWorkspace workspace, int start) {
-        input.forEach(decoder::addInput);
-        if (hasAllInput) {
-            decoder.endInput();
-        }
-        byte[] buffer = workspace.ensureCapacity(incompleteRecord.length + workspace.getChunkBytes());
-        int limit = start + workspace.getChunkBytes();
+    private int decodeInput(InputDecoder decoder, byte[] buffer, int start, int limit) {
         int end = start;
         int length;
         do {

@@ -7,7 +7,7 @@ import java.util.List;
 
 /// The loaded rows of one chunk as segments, and the report on its other rows.
 public record EncodedChunk(ParseResult parseResult, List<EncodedSegment> segments, long unselectedRowCount) {
-    public static final EncodedChunk EMPTY = new EncodedChunk(new ParseResult(0, 0, List.of(), null), List.of(), 0);
+    public static final EncodedChunk EMPTY = new EncodedChunk(ParseResult.EMPTY, List.of(), 0);
 
     /// Returns the row counts. The input size is 0.
     public LoadCounters countRows() {

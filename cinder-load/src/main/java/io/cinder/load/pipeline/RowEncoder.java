@@ -73,7 +73,24 @@ public final class RowEncoder {
         return mapping.readsCurrentTime();
     }
 
+    /// Returns whether [#openWindows] applies. Expressions and views need large batches.
+    boolean acceptsWindows() {
+        return mapping.isProjection()
+                && views.isEmpty()
+                && !mapping.getSchema().isKeyTable()
+                && mapping.getSchema().columns().size() <= WindowEncoder.MAX_COLUMN_COUNT;
+    }
+
+    WindowEncoder openWindows(int expectedBytes, TaskWorkspace workspace) {
+        return new WindowEncoder(mapping, openOutput(workspace), expectedBytes, workspace);
+    }
+
     public EncodedChunk encodeChunk(InputChunk chunk, TaskWorkspace workspace) {
+        if (acceptsWindows()) {
+            WindowEncoder windows = openWindows(chunk.end() - chunk.start(), workspace);
+            windows.addWindow(chunk);
+            return windows.finishChunk();
+        }
         ColumnBatch batch = workspace.getBatch(getPlan());
         RowTransformer transformer = mapping.createTransformer();
         workspace.attachTransformer(transformer);

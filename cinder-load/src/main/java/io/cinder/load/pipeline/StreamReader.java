@@ -1,5 +1,7 @@
 package io.cinder.load.pipeline;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -16,11 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /// The sequential steps of a [LoadPipeline]. Workers call it one at a time, in input order.
 ///
-/// Text is hashed and cut into chunks. Parquet has its metadata at the end, so it is hashed and spooled, and then
+/// Text is hashed and cut into chunks, and usually parsed in the same pass by a [WindowEncoder]. Parquet has its
+/// metadata at the end, so it is hashed and spooled, and then
 /// read a batch at a time. Of batches, only the digests of their rows are hashed.
 final class StreamReader implements Closeable {
     /// The read-ahead of a Parquet reader.
     private static final long PARQUET_READER_BYTES = 16 << 20;
+
+    /// Windows are parsed within the sequential steps, at 0.25 to 2 GB/s. The rest of a longer input is copied in whole
+    /// chunks instead, which costs more CPU time but lets several workers parse.
+    private static final long MAX_WINDOWED_BYTES = 64 << 20;
 
     /// The work of a step that needs no state of the reader.
     interface Encoding {
@@ -41,6 +48,7 @@ final class StreamReader implements Closeable {
 
     private final PipelineContext context;
     private final InputFormat format;
+    private final boolean isDecoded;
     private final FingerprintHasher hasher;
     private final ChunkReader chunkReader;
     private long inputBytes;
@@ -57,6 +65,7 @@ final class StreamReader implements Closeable {
     StreamReader(PipelineContext context, InputOptions options) {
         this.context = context;
         this.format = options.format();
+        this.isDecoded = options.needsDecoding();
         this.hasher = new FingerprintHasher(options.getCanonicalForm());
         this.chunkReader = new ChunkReader(options, this::hashPayload);
     }
@@ -109,15 +118,17 @@ final class StreamReader implements Closeable {
         } else if (splitter == null && format != InputFormat.PARQUET) {
             splitter = encoder.getPlan().createSplitter();
         }
+        if (encoder == null
+                || (format != InputFormat.PARQUET && encoder.acceptsWindows() && inputBytes < MAX_WINDOWED_BYTES)) {
+            return readWindows(part, encoder, workspace);
+        }
         ChunkReader.Step step = chunkReader.readChunk(part.getBuffers(), part.isLast(), splitter, workspace);
-        ByteBuffer payload = step.payload();
-        inputBytes += payload.remaining();
         context.config().checkInputSize(inputBytes);
-        if (encoder != null && format == InputFormat.PARQUET) {
+        if (format == InputFormat.PARQUET) {
             if (spool == null) {
                 spool = context.createSpoolFile();
             }
-            spool.appendBytes(payload);
+            spool.appendBytes(step.payload());
             if (step.isLast()) {
                 chunkReader.close();
                 scratch = context.createParquetScratch();
@@ -129,15 +140,31 @@ final class StreamReader implements Closeable {
         long precedingBytes = chunkedBytes;
         chunkedBytes += chunk == null ? 0 : chunk.end() - chunk.start();
         return new Step(
-                encoder == null || chunk == null
-                        ? null
-                        : new TextEncoding(encoder.advancePosition(precedingBytes), chunk),
+                chunk == null ? null : new TextEncoding(encoder.advancePosition(precedingBytes), chunk),
+                step.isLast(),
+                step.hasMoreOutput(),
+                step.retainedBytes());
+    }
+
+    private Step readWindows(InputPart part, @Nullable RowEncoder encoder, TaskWorkspace workspace) {
+        int expectedBytes = isDecoded ? workspace.getChunkBytes() : (int) part.memoryBytes();
+        WindowEncoder windows =
+                encoder == null ? null : encoder.advancePosition(chunkedBytes).openWindows(expectedBytes, workspace);
+        ChunkReader.Step step =
+                chunkReader.readWindows(part.getBuffers(), part.isLast(), splitter, workspace, window -> {
+                    chunkedBytes += window.end() - window.start();
+                    requireNonNull(windows).addWindow(window);
+                });
+        context.config().checkInputSize(inputBytes);
+        return new Step(
+                windows == null ? null : _ -> windows.finishChunk(),
                 step.isLast(),
                 step.hasMoreOutput(),
                 step.retainedBytes());
     }
 
     private void hashPayload(ByteBuffer payload) {
+        inputBytes += payload.remaining();
         hasher.addPayload(payload.array(), payload.arrayOffset() + payload.position(), payload.remaining());
     }
 

@@ -3,6 +3,8 @@ package io.cinder.load.transform;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.CurrentTimeDefault;
@@ -112,6 +114,17 @@ public final class RowMapping {
 
     public TableSchema getSchema() {
         return schema;
+    }
+
+    /// Returns whether each column of the table is a parsed one, and every valid row is loaded.
+    public boolean isProjection() {
+        return transformPlan.isProjection() && partitionKeys.isEmpty();
+    }
+
+    /// Returns the columns of the table among `parsedRows`. Requires [#isProjection].
+    public ColumnBatch projectRows(ColumnBatch parsedRows) {
+        return new ColumnBatch(
+                Lists.transform(transformPlan.outputIndexes(), parsedRows::getVector), parsedRows.getRowCount());
     }
 
     public InputPlan getInputPlan() {

@@ -28,6 +28,10 @@ record TransformPlan(
         List<Integer> outputIndexes) {
     record Assignment(Column target, Expression expression) {}
 
+    boolean isProjection() {
+        return extraColumns.isEmpty() && precedingFilter == null && assignments.isEmpty() && filter == null;
+    }
+
     /// Returns the indexes of the delete flags that expressions read. The parser checks only the others. Any other
     /// [DeleteFlag] that an expression reads is data.
     IntStream streamDeleteFlagIndexes() {

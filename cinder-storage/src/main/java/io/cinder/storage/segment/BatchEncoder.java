@@ -4,20 +4,23 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.TableSchema;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
-/// Turns a batch of rows into one load segment per tablet. Holds scratch memory; one thread at a time may use it.
+/// Turns rows into one load segment per tablet. Holds scratch memory; one thread at a time may use it.
+///
+/// The rows are either one large batch, or small ones that it collects as [PackedRows]. Both give the same bytes.
 public final class BatchEncoder {
+    /// The order, the sort keys, the group and the hash of a row.
+    private static final int SCRATCH_BYTES_PER_ROW = 56;
+
     private final RowSorter sorter = new RowSorter();
+    private final TabletGrouper tablets = new TabletGrouper();
+    private final PackedRows packedRows = new PackedRows();
     private final ByteWriter output = new ByteWriter();
-    private final SegmentWriter writer = new SegmentWriter(output);
-
-    /// By row, `partitionIndex * bucketCount + bucketIndex`, unless `hasOneGroup`.
-    private long[] groups = new long[0];
-
-    private boolean hasOneGroup;
+    private final RowGroupEncoder encoder = new RowGroupEncoder();
+    private final SegmentWriter writer = new SegmentWriter(output, encoder);
     private int[] rowOrder = new int[0];
 
     /// Partitions, buckets, sorts and encodes `batch`, which has the columns of `schema`.
@@ -28,61 +31,76 @@ public final class BatchEncoder {
     /// @param onStringBytes receives an upper bound on the strings of the segments before they are written, and may
     ///     throw
     public List<EncodedSegment> encodeBatch(TableSchema schema, ColumnBatch batch, LongConsumer onStringBytes) {
+        startRows();
+        tablets.addBatch(schema, batch);
         int rowCount = batch.getRowCount();
+        SortedBatch sorted =
+                sorter.sortRows(schema, batch, tablets.listKeyFields(), listRows(rowCount), rowCount, _ -> false);
+        return encodeRows(
+                schema,
+                sorted,
+                onStringBytes,
+                rowGroups -> encoder.encodeRowGroups(schema, sorted, rowGroups, _ -> {}));
+    }
 
-        PartitionIndexer partitions = new PartitionIndexer();
-        assignGroups(schema, batch, partitions);
+    /// Discards the appended rows.
+    public void startRows() {
+        tablets.clear();
+        packedRows.clear();
+    }
 
+    /// Copies at least one row. Since [#startRows], all batches have the same dictionaries, which only grow.
+    public void appendBatch(TableSchema schema, ColumnBatch batch) {
+        tablets.addBatch(schema, batch);
+        encoder.appendHashes(schema, batch, packedRows.getRowCount());
+        packedRows.appendBatch(batch);
+    }
+
+    /// Returns the scratch memory that the appended rows take until they are encoded.
+    public long getAppendedBytes() {
+        return packedRows.getSizeBytes() + (long) SCRATCH_BYTES_PER_ROW * packedRows.getRowCount();
+    }
+
+    /// Like [#encodeBatch] for the appended rows. It may be called once for them.
+    public List<EncodedSegment> encodeAppendedRows(TableSchema schema, LongConsumer onStringBytes) {
+        SortedPackedRows sorted =
+                sorter.sortRows(schema, packedRows, tablets.listKeyFields(), listRows(packedRows.getRowCount()));
+        return encodeRows(schema, sorted, onStringBytes, rowGroups -> encoder.encodeRowGroups(sorted, rowGroups));
+    }
+
+    private int[] listRows(int rowCount) {
         rowOrder = ScratchArrays.ensureLength(rowOrder, rowCount);
         for (int row = 0; row < rowCount; row++) {
             rowOrder[row] = row;
         }
-        // The tablet leads the key, so one sort both groups and orders the rows.
-        List<KeyField> leadingFields = hasOneGroup ? List.of() : List.of(KeyField.Offset.ofSigned(groups, rowCount));
-        SortedBatch sorted = sorter.sortRows(schema, batch, leadingFields, rowOrder, rowCount, _ -> false);
-        List<List<RowGroup>> tablets = RowGroup.splitGroups(sorted, rowCount, row -> hasOneGroup ? 0 : groups[row]);
-        List<RowGroup> allRowGroups = new ArrayList<>(tablets.size());
-        tablets.forEach(allRowGroups::addAll);
+        return rowOrder;
+    }
+
+    private List<EncodedSegment> encodeRows(
+            TableSchema schema,
+            SortedRows sorted,
+            LongConsumer onStringBytes,
+            Consumer<List<RowGroup>> encodeRowGroups) {
+        List<List<RowGroup>> groups = RowGroup.splitGroups(sorted, sorted.getRowCount(), tablets::getGroup);
+        List<RowGroup> allRowGroups = new ArrayList<>(groups.size());
+        groups.forEach(allRowGroups::addAll);
         onStringBytes.accept(StringCopies.sumBytes(sorted, allRowGroups));
-        writer.encodeRowGroups(schema, sorted, allRowGroups, _ -> {});
-        List<EncodedSegment> segments = new ArrayList<>(tablets.size());
-        for (List<RowGroup> rowGroups : tablets) {
-            segments.add(assembleSegment(schema, sorted, partitions, rowGroups));
+        encodeRowGroups.accept(allRowGroups);
+        List<EncodedSegment> segments = new ArrayList<>(groups.size());
+        for (List<RowGroup> rowGroups : groups) {
+            segments.add(assembleSegment(schema, sorted, rowGroups));
         }
         return segments;
     }
 
-    private void assignGroups(TableSchema schema, ColumnBatch batch, PartitionIndexer partitions) {
-        boolean hasOnePartition = partitions.addOnlyPartition(schema, batch);
-        hasOneGroup = hasOnePartition && schema.hasSharedTablets();
-        if (hasOneGroup) {
-            return;
-        }
-        groups = ScratchArrays.ensureLength(groups, batch.getRowCount());
-        if (schema.hasSharedTablets()) {
-            Arrays.fill(groups, 0, batch.getRowCount(), 0);
-        } else {
-            BucketFunction.computeBuckets(schema, batch, groups);
-        }
-        if (!hasOnePartition) {
-            partitions.addPartitionOffsets(schema, batch, groups);
-        }
-    }
-
-    private long getGroup(int position) {
-        return hasOneGroup ? 0 : groups[rowOrder[position]];
-    }
-
-    private EncodedSegment assembleSegment(
-            TableSchema schema, SortedBatch sorted, PartitionIndexer partitions, List<RowGroup> rowGroups) {
+    private EncodedSegment assembleSegment(TableSchema schema, SortedRows sorted, List<RowGroup> rowGroups) {
         writer.startSegment();
         rowGroups.forEach(rowGroup -> writer.writeRowGroup(schema, sorted, rowGroup));
         writer.finishSegment(schema, schema.columns(), List.of(), /* minSnapshot= */ 0);
         int from = rowGroups.getFirst().from();
-        long group = getGroup(from);
-        return new EncodedSegment(
-                partitions.getPartitionKey((int) (group / schema.bucketCount())),
-                schema.hasSharedTablets() ? EncodedSegment.ALL_BUCKETS : (int) (group % schema.bucketCount()),
+        return tablets.describeSegment(
+                schema,
+                tablets.getGroup(rowOrder[from]),
                 rowGroups.getLast().to() - from,
                 ByteBuffer.wrap(output.copyContents()));
     }

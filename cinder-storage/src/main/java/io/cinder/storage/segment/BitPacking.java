@@ -46,6 +46,19 @@ final class BitPacking {
         output.setPosition(position + sizeBytes);
     }
 
+    /// Like [#packValues], through [PermutingKernels#packValues]. It leaves the array as it was.
+    static void packOffsets(int[] values, int start, int count, int base, int bitWidth, ByteWriter output) {
+        int sizeBytes = getSizeBytes(count, bitWidth);
+        int end = start + count;
+        int paddedEnd = end + (-count & (PADDING_COUNT - 1));
+        int[] following = paddedEnd > end ? Arrays.copyOfRange(values, end, paddedEnd) : values;
+        Arrays.fill(values, end, paddedEnd, base);
+        PermutingKernels.packValues(
+                values, start, count, base, bitWidth, output.reserveBytes(sizeBytes), output.getPosition());
+        System.arraycopy(following, 0, values, end, paddedEnd - end);
+        output.setPosition(output.getPosition() + sizeBytes);
+    }
+
     /// The inverse of [#packValues].
     static void unpackValues(
             byte[] bytes, int position, int count, long base, int bitWidth, long[] target, int targetOffset) {

@@ -229,7 +229,7 @@ public final class BucketSplitter {
             for (int row = 0; row < rows.getRowCount(); row++) {
                 bucketsByRow[row] = BucketFunction.computeRewriteBucket(bucketsByRow[row], buckets.size());
             }
-            var bucketField = new KeyField.Offset(bucketsByRow, 0, 0, BitPacking.getBitWidth(buckets.size() - 1));
+            var bucketField = KeyField.Offset.ofWidth(bucketsByRow, BitPacking.getBitWidth(buckets.size() - 1));
             return sorter.sortRows(
                     schema,
                     rows,

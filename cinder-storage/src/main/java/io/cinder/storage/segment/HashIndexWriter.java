@@ -1,6 +1,8 @@
 package io.cinder.storage.segment;
 
 import com.google.common.math.IntMath;
+import com.google.common.primitives.Longs;
+import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.TableSchema;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -15,13 +17,21 @@ final class HashIndexWriter {
     private long[] rowGroupHashes = new long[0];
     private long[] seenPrefixes = new long[0];
 
-    void hashRows(TableSchema schema, SortedBatch sorted) {
-        hashesByRow = ScratchArrays.ensureLength(hashesByRow, sorted.batch().getRowCount());
-        BucketFunction.computeHashes(schema, sorted.batch(), hashesByRow);
+    /// Hashes `batch` as the rows from `firstRow` on.
+    void hashRows(TableSchema schema, ColumnBatch batch, int firstRow) {
+        int count = batch.getRowCount();
+        hashesByRow = Longs.ensureCapacity(hashesByRow, firstRow + count, (firstRow + count) / 2);
+        if (firstRow == 0) {
+            BucketFunction.computeHashes(schema, batch, hashesByRow);
+        } else {
+            rowGroupHashes = ScratchArrays.ensureLength(rowGroupHashes, count);
+            BucketFunction.computeHashes(schema, batch, rowGroupHashes);
+            System.arraycopy(rowGroupHashes, 0, hashesByRow, firstRow, count);
+        }
     }
 
-    /// Returns the filter of a row group of the batch of the last [#hashRows].
-    long[] createFilter(int bucketCount, SortedBatch sorted, RowGroup rowGroup) {
+    /// Returns the filter of a row group of the hashed rows.
+    long[] createFilter(int bucketCount, SortedRows sorted, RowGroup rowGroup) {
         int hashCount = collectHashes(sorted, rowGroup);
         int keyCount = estimateKeyCount(hashCount, rowGroup.to() - rowGroup.from());
         // Each two bits about halve the false positives, so a lookup reads about 1 / bucketCount of the rows.
@@ -55,10 +65,10 @@ final class HashIndexWriter {
     }
 
     /// Fills `rowGroupHashes` with at least one copy of each hash, and returns their count.
-    private int collectHashes(SortedBatch sorted, RowGroup rowGroup) {
+    private int collectHashes(SortedRows sorted, RowGroup rowGroup) {
         int rowCount = rowGroup.to() - rowGroup.from();
         rowGroupHashes = ScratchArrays.ensureLength(rowGroupHashes, rowCount);
-        if (rowCount < sorted.batch().getRowCount()) {
+        if (rowCount < sorted.getRowCount()) {
             for (int index = 0; index < rowCount; index++) {
                 rowGroupHashes[index] = hashesByRow[sorted.rowOrder()[rowGroup.from() + index]];
             }

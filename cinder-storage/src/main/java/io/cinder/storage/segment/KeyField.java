@@ -51,31 +51,44 @@ sealed interface KeyField {
 
     /// The bits from `shift` on of a value's distance from the column's minimum. A width of 64 is valid only as the
     /// first field of a word.
-    record Offset(long[] values, long min, int shift, int bitWidth) implements KeyField {
+    ///
+    /// @param words hold the low bits of the values, as a [PackedField] with `wordShift` and `mask` does
+    record Offset(long[] words, int wordShift, long mask, long min, int shift, int bitWidth) implements KeyField {
         static Offset ofSigned(long[] values, int count) {
             ValueRange range = ValueRange.of(values, count);
-            return new Offset(values, range.min(), 0, Long.SIZE - Long.numberOfLeadingZeros(range.getSpan()));
+            return new Offset(values, 0, -1L, range.min(), 0, range.getBitWidth());
         }
 
         static Offset ofUnsigned(long[] values) {
-            return new Offset(values, 0, 0, Long.SIZE);
+            return ofWidth(values, Long.SIZE);
+        }
+
+        /// For unsigned values below `2^bitWidth`.
+        static Offset ofWidth(long[] values, int bitWidth) {
+            return new Offset(values, 0, -1L, 0, 0, bitWidth);
+        }
+
+        static Offset ofField(long[] words, PackedField field) {
+            int bitWidth = field.getRange().getBitWidth();
+            return new Offset(words, field.getShift(), field.getMask(), field.getMin(), 0, bitWidth);
         }
 
         Offset selectLeadingBits(int bitCount) {
-            return new Offset(values, min, shift + bitWidth - bitCount, bitCount);
+            return new Offset(words, wordShift, mask, min, shift + bitWidth - bitCount, bitCount);
         }
 
         @Override
         public void appendTo(long[] keys, int[] rows, int from, int to) {
             for (int index = from; index < to; index++) {
-                keys[index] = (keys[index] << bitWidth) | ((values[rows[index]] - min) >>> shift);
+                keys[index] =
+                        (keys[index] << bitWidth) | ((((words[rows[index]] >>> wordShift) - min) & mask) >>> shift);
             }
         }
 
         @Override
         public void appendAllRows(long[] keys, int rowCount) {
             for (int row = 0; row < rowCount; row++) {
-                keys[row] = (keys[row] << bitWidth) | ((values[row] - min) >>> shift);
+                keys[row] = (keys[row] << bitWidth) | ((((words[row] >>> wordShift) - min) & mask) >>> shift);
             }
         }
     }

@@ -77,9 +77,9 @@ final class MergeRounds {
     /// Divides the row groups of a round into those that may be encoded together, although each may repeat the strings
     /// of the others.
     static List<List<RowGroup>> partitionRowGroups(SortedBatch sorted, List<RowGroup> rowGroups) {
-        long totalBytes = RowGroup.getStringBytes(sorted.batch(), _ -> false);
+        long totalBytes = RowGroup.getStringBytes(sorted, _ -> false);
         long maxBatchBytes = Math.max(MIN_BATCH_STRING_BYTES, 2 * totalBytes);
-        long limitedBytes = RowGroup.getStringBytes(sorted.batch(), sorted.hasMergedDictionary());
+        long limitedBytes = RowGroup.getStringBytes(sorted, sorted.hasMergedDictionary());
         long rowGroupBytes = totalBytes - limitedBytes + Math.min(limitedBytes, RowGroup.MAX_STRING_BYTES);
         int batchSize = Math.toIntExact(maxBatchBytes / Math.max(1, rowGroupBytes));
         if (batchSize < rowGroups.size() && StringCopies.sumBytes(sorted, rowGroups) <= maxBatchBytes) {

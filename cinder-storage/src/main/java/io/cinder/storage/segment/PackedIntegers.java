@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import io.cinder.core.batch.VectorSupport;
 import java.math.BigInteger;
 import java.util.Arrays;
 
@@ -40,6 +41,42 @@ record PackedIntegers(int count, long min, long max, int flags, int bitWidth, in
         if (range.getSpan() != 0) {
             writeBits(values, count, range.min(), range.getSpan(), output);
         }
+    }
+
+    static void writeConstant(long value, int count, ByteWriter output) {
+        if (count > 0) {
+            output.writeSignedVarint(value);
+            output.writeVarint(0);
+        }
+    }
+
+    /// Like [#write], for the values `base + offsets[i]` from `start` on. No offset is negative. The array has
+    /// [BitPacking#PADDING_COUNT] more elements.
+    ///
+    /// @param block scratch memory from [#allocateBlock]
+    static void writeOffsets(int[] offsets, int start, int count, long base, long[] block, ByteWriter output) {
+        if (VectorSupport.isPermutationPreferred() && count >= BitPacking.PADDING_COUNT) {
+            ValueRange range = PermutingKernels.computeRange(offsets, start, count);
+            int bitWidth = range.getBitWidth();
+            if (bitWidth == 0) {
+                writeConstant(base + range.min(), count, output);
+                return;
+            }
+            if (bitWidth <= PermutingKernels.MAX_PACKED_BIT_WIDTH
+                    && range.getSpan() % MILLION != 0
+                    && !areAscending(offsets, start, count)) {
+                output.writeSignedVarint(base + range.min());
+                output.writeVarint(range.getSpan());
+                output.writeByte(0);
+                output.writeByte(bitWidth);
+                BitPacking.packOffsets(offsets, start, count, (int) range.min(), bitWidth, output);
+                return;
+            }
+        }
+        for (int index = 0; index < count; index++) {
+            block[index] = base + offsets[start + index];
+        }
+        write(block, count, output);
     }
 
     static PackedIntegers read(ByteReader input, int count) {
@@ -127,6 +164,15 @@ record PackedIntegers(int count, long min, long max, int flags, int bitWidth, in
 
     private static boolean areAscending(long[] values, int count) {
         for (int index = 1; index < count; index++) {
+            if (values[index] < values[index - 1]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean areAscending(int[] values, int start, int count) {
+        for (int index = start + 1; index < start + count; index++) {
             if (values[index] < values[index - 1]) {
                 return false;
             }

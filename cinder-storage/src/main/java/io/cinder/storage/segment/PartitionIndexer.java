@@ -15,31 +15,40 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/// Numbers the partitions of one batch in order of first appearance.
+/// Numbers the partitions of some batches of one table, in order of first appearance.
 public final class PartitionIndexer {
+    public static final int SEVERAL_PARTITIONS = -1;
+
     private static final long MICROS_PER_HOUR = 3_600 * Values.MICROS_PER_SECOND;
 
     /// Calendar arithmetic is slow, so results are cached by day or hour; this covers two months of late rows.
     private static final int CACHE_SIZE = 64;
 
+    private final long[] cachedIntervals = new long[CACHE_SIZE];
+    private final int[] cachedIndexes = new int[CACHE_SIZE];
     private final List<Long> partitionKeys = new ArrayList<>();
     private final Map<Long, Integer> indexesByKey = new HashMap<>();
 
-    /// Numbers the partition of all rows, and returns true, if their range shows that they have only one.
-    public boolean addOnlyPartition(TableSchema schema, ColumnBatch batch) {
+    public PartitionIndexer() {
+        Arrays.fill(cachedIntervals, Long.MAX_VALUE);
+    }
+
+    /// Returns the index of the partition of all rows, or [#SEVERAL_PARTITIONS] unless their range shows that they have
+    /// only one.
+    public int findOnlyPartition(TableSchema schema, ColumnBatch batch) {
         Partitioning partitioning = schema.partitioning();
         if (partitioning == null) {
-            partitionKeys.add(Partitioning.DEFAULT_PARTITION_KEY);
-            return true;
+            return assignIndex(Partitioning.DEFAULT_PARTITION_KEY);
         }
         LongVector vector = (LongVector) batch.getVector(schema.getColumnIndex(partitioning.columnId()));
         if (vector.mayHaveNulls() || batch.getRowCount() == 0) {
-            return false;
+            return SEVERAL_PARTITIONS;
         }
         ValueRange range = ValueRange.of(vector.getValues(), batch.getRowCount());
         long firstKey = computeKey(partitioning.unit(), range.min() * getMicrosPerValue(vector));
         return firstKey == computeKey(partitioning.unit(), range.max() * getMicrosPerValue(vector))
-                && partitionKeys.add(firstKey);
+                ? assignIndex(firstKey)
+                : SEVERAL_PARTITIONS;
     }
 
     /// Adds `partitionIndex * bucketCount` to the element of `groups` for each row of a partitioned table.
@@ -49,9 +58,6 @@ public final class PartitionIndexer {
         long[] values = vector.getValues();
         long microsPerValue = getMicrosPerValue(vector);
         boolean hourly = partitioning.unit() == PartitionUnit.HOUR;
-        long[] cachedIntervals = new long[CACHE_SIZE];
-        int[] cachedIndexes = new int[CACHE_SIZE];
-        Arrays.fill(cachedIntervals, Long.MAX_VALUE);
         for (int row = 0; row < batch.getRowCount(); row++) {
             boolean isNull = vector.isNull(row);
             long micros = values[row] * microsPerValue;

@@ -1,11 +1,14 @@
 package io.cinder.storage.segment;
 
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /// The rows at positions `from` to `to` of a batch's sort order, and the location of their encoded chunks.
 ///
@@ -27,20 +30,32 @@ record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths, int[] 
 
     /// Leaves out the columns with a [MergedDictionary], which has its own limit.
     static long getStringBytes(ColumnBatch batch, IntPredicate hasMergedDictionary) {
+        return sumDictionaryBytes(
+                batch.getVectors().size(),
+                index -> batch.getVector(index) instanceof StringVector strings && !hasMergedDictionary.test(index)
+                        ? strings.getDictionary()
+                        : null);
+    }
+
+    static long getStringBytes(SortedRows sorted, IntPredicate hasMergedDictionary) {
+        return sumDictionaryBytes(
+                sorted.getColumnCount(), index -> hasMergedDictionary.test(index) ? null : sorted.getDictionary(index));
+    }
+
+    private static long sumDictionaryBytes(int columnCount, IntFunction<@Nullable StringDictionary> getDictionary) {
         long sizeBytes = 0;
-        for (int index = 0; index < batch.getVectors().size(); index++) {
-            if (batch.getVector(index) instanceof StringVector strings && !hasMergedDictionary.test(index)) {
-                sizeBytes += strings.getDictionary().getSizeBytes();
-            }
+        for (int index = 0; index < columnCount; index++) {
+            StringDictionary dictionary = getDictionary.apply(index);
+            sizeBytes += dictionary == null ? 0 : dictionary.getSizeBytes();
         }
         return sizeBytes;
     }
 
     /// Divides the positions from `from` to `to` into row groups, of equal size unless their strings are too long.
-    static List<RowGroup> splitRows(SortedBatch sorted, int from, int to) {
-        int columnCount = sorted.batch().getVectors().size();
+    static List<RowGroup> splitRows(SortedRows sorted, int from, int to) {
+        int columnCount = sorted.getColumnCount();
         int maxRowCount = getMaxRowCount(columnCount);
-        boolean hasLongStrings = getStringBytes(sorted.batch(), sorted.hasMergedDictionary()) > MAX_STRING_BYTES;
+        boolean hasLongStrings = getStringBytes(sorted, sorted.hasMergedDictionary()) > MAX_STRING_BYTES;
         List<RowGroup> rowGroups = new ArrayList<>(1);
         int start = from;
         while (start < to) {
@@ -55,7 +70,7 @@ record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths, int[] 
     }
 
     /// Like [#splitRows] for the first `rowCount` positions, and for each run of rows with the same group by itself.
-    static List<List<RowGroup>> splitGroups(SortedBatch sorted, int rowCount, IntToLongFunction groupsByRow) {
+    static List<List<RowGroup>> splitGroups(SortedRows sorted, int rowCount, IntToLongFunction groupsByRow) {
         List<List<RowGroup>> groups = new ArrayList<>();
         int[] rowOrder = sorted.rowOrder();
         for (int start = 0; start < rowCount; ) {

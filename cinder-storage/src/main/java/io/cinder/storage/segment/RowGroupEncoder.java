@@ -1,16 +1,18 @@
 package io.cinder.storage.segment;
 
+import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.TableSchema;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 
 /// Encodes the chunks of row groups, which a [SegmentWriter] then appends. Holds scratch memory; not thread-safe.
 final class RowGroupEncoder {
     private final ByteWriter chunks = new ByteWriter();
     private final ChunkWriter chunkWriter = new ChunkWriter(chunks);
     private final HashIndexWriter hashIndex = new HashIndexWriter();
-    private final SparseColumn sparseColumn = new SparseColumn();
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final BatchColumnCursor batchCursor = new BatchColumnCursor();
+    private final PackedColumnCursor packedCursor = new PackedColumnCursor();
 
     /// Encodes the row groups of one or more segments, and keeps them for [SegmentWriter#writeRowGroup] until the next
     /// call.
@@ -20,25 +22,37 @@ final class RowGroupEncoder {
     /// @param columnLoader receives the index of each column before its vector is read; the sort and hash columns
     ///     are loaded already
     void encodeRowGroups(TableSchema schema, SortedBatch sorted, List<RowGroup> rowGroups, IntConsumer columnLoader) {
-        chunks.setPosition(0);
-        sparseColumn.discardPositions();
-        for (int columnIndex = 0; columnIndex < sorted.batch().getVectors().size(); columnIndex++) {
+        encodeColumns(sorted, rowGroups, columnIndex -> {
             columnLoader.accept(columnIndex);
-            boolean isSparse = sparseColumn.markValues(sorted, columnIndex, rowGroups);
-            if (!isSparse) {
-                prefetcher.prefetchColumn(sorted, columnIndex);
-            }
+            return batchCursor.selectColumn(sorted, columnIndex, rowGroups);
+        });
+        // Last, so that the hashes are still in the CPU cache when the row groups gather them.
+        appendHashes(schema, sorted.batch(), 0);
+    }
+
+    /// Like the method for a batch. Each batch of the rows has been passed to [#appendHashes].
+    void encodeRowGroups(SortedPackedRows sorted, List<RowGroup> rowGroups) {
+        encodeColumns(sorted, rowGroups, columnIndex -> packedCursor.selectColumn(sorted, columnIndex));
+    }
+
+    /// Prepares [#createHashFilter] for the rows from `firstRow` on.
+    void appendHashes(TableSchema schema, ColumnBatch batch, int firstRow) {
+        if (SegmentWriter.needsHashIndex(schema)) {
+            hashIndex.hashRows(schema, batch, firstRow);
+        }
+    }
+
+    private void encodeColumns(SortedRows sorted, List<RowGroup> rowGroups, IntFunction<ColumnCursor> openColumn) {
+        chunks.setPosition(0);
+        for (int columnIndex = 0; columnIndex < sorted.getColumnCount(); columnIndex++) {
+            ColumnCursor cursor = openColumn.apply(columnIndex);
             for (RowGroup rowGroup : rowGroups) {
                 int offset = chunks.getPosition();
-                rowGroup.stringSizes()[columnIndex] = chunkWriter.writeChunk(
-                        sorted, columnIndex, rowGroup.from(), rowGroup.to(), isSparse ? sparseColumn : null);
+                rowGroup.stringSizes()[columnIndex] =
+                        chunkWriter.writeChunk(sorted, columnIndex, cursor, rowGroup.from(), rowGroup.to());
                 rowGroup.chunkOffsets()[columnIndex] = offset;
                 rowGroup.chunkLengths()[columnIndex] = chunks.getPosition() - offset;
             }
-        }
-        // Last, so that the hashes are still in the CPU cache when the row groups gather them.
-        if (SegmentWriter.needsHashIndex(schema)) {
-            hashIndex.hashRows(schema, sorted);
         }
     }
 
@@ -47,7 +61,7 @@ final class RowGroupEncoder {
         return chunks.getBytes();
     }
 
-    long[] createHashFilter(TableSchema schema, SortedBatch sorted, RowGroup rowGroup) {
+    long[] createHashFilter(TableSchema schema, SortedRows sorted, RowGroup rowGroup) {
         return hashIndex.createFilter(schema.bucketCount(), sorted, rowGroup);
     }
 }

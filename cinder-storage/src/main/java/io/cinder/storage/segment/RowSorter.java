@@ -4,6 +4,7 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.Int128Vector;
 import io.cinder.core.batch.LongVector;
+import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.TableSchema;
 import java.util.ArrayList;
@@ -36,25 +37,71 @@ final class RowSorter {
         for (int columnId : schema.sortColumnIds()) {
             addKeyFields(batch, schema.getColumnIndex(columnId), fields);
         }
+        sortByFields(fields, batch.getRowCount(), rowOrder, rowCount);
+        return new SortedBatch(batch, rowOrder, stringRanks, hasMergedDictionary);
+    }
+
+    /// Like the method for a batch, for all of `rows`.
+    SortedPackedRows sortRows(TableSchema schema, PackedRows rows, List<KeyField> leadingFields, int[] rowOrder) {
+        for (int columnIndex = 0; columnIndex < rows.getColumns().size(); columnIndex++) {
+            StringRanks ranks = getStringRanks(columnIndex);
+            StringDictionary dictionary = rows.getColumns().get(columnIndex).dictionary;
+            if (dictionary != null) {
+                ranks.rankEntries(dictionary, dictionarySorter);
+            }
+        }
+        List<KeyField> fields = new ArrayList<>(leadingFields);
+        for (int columnId : schema.sortColumnIds()) {
+            addKeyFields(rows, schema.getColumnIndex(columnId), fields);
+        }
+        sortByFields(fields, rows.getRowCount(), rowOrder, rows.getRowCount());
+        return new SortedPackedRows(rows, rowOrder, stringRanks);
+    }
+
+    private void sortByFields(List<KeyField> fields, int batchRowCount, int[] rowOrder, int rowCount) {
         fields.removeIf(field -> field.bitWidth() == 0);
         int wordEnd = findWordEnd(fields, 0);
-        computeFirstWords(selectFirstWordFields(fields, wordEnd), batch.getRowCount(), rowOrder, rowCount);
+        computeFirstWords(selectFirstWordFields(fields, wordEnd), batchRowCount, rowOrder, rowCount);
         sortRange(fields, wordEnd, rowOrder, 0, rowCount);
-        return new SortedBatch(batch, rowOrder, stringRanks, hasMergedDictionary);
+    }
+
+    private StringRanks getStringRanks(int columnIndex) {
+        if (columnIndex == stringRanks.size()) {
+            stringRanks.add(new StringRanks());
+        }
+        return stringRanks.get(columnIndex);
+    }
+
+    private void addKeyFields(PackedRows rows, int columnIndex, List<KeyField> fields) {
+        PackedRows.PackedColumn column = rows.getColumns().get(columnIndex);
+        WordColumns words = rows.getWords();
+        if (column.mayHaveNulls()) {
+            // Subtracting 1 inverts the flag, so that NULL sorts first.
+            fields.add(new KeyField.Offset(words.getWords(column.nulls), column.nulls.getShift(), 1, 1, 0, 1));
+        }
+        if (column.dictionary != null) {
+            StringRanks ranks = stringRanks.get(columnIndex);
+            fields.add(new KeyField.Rank(
+                    ranks.rankRows(words.getWords(column.values), column.values, rows.getRowCount()),
+                    BitPacking.getBitWidth(ranks.getRankCount())));
+            return;
+        }
+        fields.add(KeyField.Offset.ofField(words.getWords(column.values), column.values));
+        if (column.lowWords.getBitWidth() > 0) {
+            long[] lowWords = new long[rows.getRowCount()];
+            PackingKernels.extractField(words.getWords(column.lowWords), 0, lowWords.length, column.lowWords, lowWords);
+            fields.add(KeyField.Offset.ofUnsigned(lowWords));
+        }
     }
 
     private void rankStrings(ColumnBatch batch, IntPredicate hasMergedDictionary) {
         for (int columnIndex = 0; columnIndex < batch.getVectors().size(); columnIndex++) {
-            if (columnIndex == stringRanks.size()) {
-                stringRanks.add(new StringRanks());
-            }
+            StringRanks ranks = getStringRanks(columnIndex);
             if (batch.getVector(columnIndex) instanceof StringVector strings) {
                 if (hasMergedDictionary.test(columnIndex)) {
-                    stringRanks
-                            .get(columnIndex)
-                            .useCodesAsRanks(strings.getDictionary().getEntryCount());
+                    ranks.useCodesAsRanks(strings.getDictionary().getEntryCount());
                 } else {
-                    stringRanks.get(columnIndex).rankEntries(strings.getDictionary(), dictionarySorter);
+                    ranks.rankEntries(strings.getDictionary(), dictionarySorter);
                 }
             }
         }

@@ -68,14 +68,14 @@ final class SegmentWriter {
         return stringBytes;
     }
 
-    void writeRowGroup(TableSchema schema, SortedBatch sorted, RowGroup rowGroup) {
+    void writeRowGroup(TableSchema schema, SortedRows sorted, RowGroup rowGroup) {
         rowGroupIndex.writeVarint((long) rowGroup.to() - rowGroup.from());
         long sizeBytes = 0;
         for (int columnIndex = 0; columnIndex < rowGroup.chunkOffsets().length; columnIndex++) {
             int length = rowGroup.chunkLengths()[columnIndex];
             output.writeBytes(encoder.getChunkBytes(), rowGroup.chunkOffsets()[columnIndex], length);
             rowGroupIndex.writeVarint(length);
-            addBounds(sorted.batch().getVector(columnIndex).getType(), columnIndex, rowGroup);
+            addBounds(sorted.getType(columnIndex), columnIndex, rowGroup);
             sizeBytes += (long) length + rowGroup.stringSizes()[columnIndex];
             stringBytes += rowGroup.stringSizes()[columnIndex];
         }
@@ -88,8 +88,8 @@ final class SegmentWriter {
         if (!SegmentFormat.usesFirstVersion(schema)) {
             KeyBounds.writeRowGroup(
                     schema.sortColumnIds(),
-                    new SortKey(schema, sorted.batch(), sorted.rowOrder()[rowGroup.from()]),
-                    new SortKey(schema, sorted.batch(), sorted.rowOrder()[rowGroup.to() - 1]),
+                    new SortKey(schema, index -> sorted.encodeSortValue(index, rowGroup.from())),
+                    new SortKey(schema, index -> sorted.encodeSortValue(index, rowGroup.to() - 1)),
                     keyBounds);
         }
         if (needsHashIndex(schema)) {

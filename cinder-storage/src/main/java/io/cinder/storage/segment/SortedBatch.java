@@ -1,13 +1,43 @@
 package io.cinder.storage.segment;
 
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.StringDictionary;
+import io.cinder.core.batch.StringVector;
+import io.cinder.core.schema.DataType;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
-/// A batch with its sort order. It refers to the scratch memory of a [RowSorter], and is valid until the next sort.
-///
-/// @param rowOrder the batch's row indexes in sorted order
-/// @param stringRanks by column index; meaningful for string columns only
-/// @param hasMergedDictionary by column index
-record SortedBatch(
-        ColumnBatch batch, int[] rowOrder, List<StringRanks> stringRanks, IntPredicate hasMergedDictionary) {}
+/// A batch with its sort order.
+record SortedBatch(ColumnBatch batch, int[] rowOrder, List<StringRanks> stringRanks, IntPredicate hasMergedDictionary)
+        implements SortedRows {
+    @Override
+    public int getRowCount() {
+        return batch.getRowCount();
+    }
+
+    @Override
+    public int getColumnCount() {
+        return batch.getVectors().size();
+    }
+
+    @Override
+    public DataType getType(int columnIndex) {
+        return batch.getVector(columnIndex).getType();
+    }
+
+    @Override
+    public @Nullable StringDictionary getDictionary(int columnIndex) {
+        return batch.getVector(columnIndex) instanceof StringVector strings ? strings.getDictionary() : null;
+    }
+
+    @Override
+    public StringVector loadStrings(int columnIndex) {
+        return (StringVector) batch.getVector(columnIndex);
+    }
+
+    @Override
+    public byte @Nullable [] encodeSortValue(int columnIndex, int position) {
+        return SortKey.encodeValue(batch.getVector(columnIndex), rowOrder[position]);
+    }
+}

@@ -13,13 +13,14 @@ final class StringByteLimit {
     private StringByteLimit() {}
 
     /// Returns the position after the row with which the strings from `from` on reach the limit, or `to`.
-    static int findEnd(SortedBatch sorted, int from, int to) {
+    static int findEnd(SortedRows sorted, int from, int to) {
         List<Counter> counters = new ArrayList<>();
-        for (int columnIndex = 0; columnIndex < sorted.batch().getVectors().size(); columnIndex++) {
-            if (sorted.batch().getVector(columnIndex) instanceof StringVector strings
+        for (int columnIndex = 0; columnIndex < sorted.getColumnCount(); columnIndex++) {
+            if (sorted.getDictionary(columnIndex) != null
                     && !sorted.hasMergedDictionary().test(columnIndex)) {
                 StringRanks ranks = sorted.stringRanks().get(columnIndex);
-                counters.add(new Counter(strings, ranks.getRanksByCode(), new boolean[ranks.getRankCount()]));
+                counters.add(new Counter(
+                        sorted.loadStrings(columnIndex), ranks.getRanksByCode(), new boolean[ranks.getRankCount()]));
             }
         }
         long[] addedBytes = new long[STEP_ROW_COUNT];

@@ -1,6 +1,5 @@
 package io.cinder.storage.segment;
 
-import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
 import java.util.List;
@@ -10,21 +9,22 @@ final class StringCopies {
     private StringCopies() {}
 
     /// Returns an upper bound. It counts exactly only the columns whose copies could be large.
-    static long sumBytes(SortedBatch sorted, List<RowGroup> rowGroups) {
+    static long sumBytes(SortedRows sorted, List<RowGroup> rowGroups) {
         long sizeBytes = 0;
-        for (ColumnVector vector : sorted.batch().getVectors()) {
-            if (vector instanceof StringVector strings) {
-                int dictionaryBytes = strings.getDictionary().getSizeBytes();
-                int maxBoundBytes = Math.max(
-                        RowGroup.MAX_STRING_BYTES / sorted.batch().getVectors().size(), dictionaryBytes);
-                long boundBytes = (long) rowGroups.size() * dictionaryBytes;
-                if (boundBytes > maxBoundBytes) {
-                    boundBytes = sumRowBytes(strings, sorted.batch().getRowCount());
-                }
-                sizeBytes += boundBytes <= maxBoundBytes
-                        ? boundBytes
-                        : sumDistinctBytes(strings, sorted.rowOrder(), rowGroups);
+        for (int index = 0; index < sorted.getColumnCount(); index++) {
+            StringDictionary dictionary = sorted.getDictionary(index);
+            if (dictionary == null) {
+                continue;
             }
+            int maxBoundBytes =
+                    Math.max(RowGroup.MAX_STRING_BYTES / sorted.getColumnCount(), dictionary.getSizeBytes());
+            long boundBytes = (long) rowGroups.size() * dictionary.getSizeBytes();
+            if (boundBytes > maxBoundBytes) {
+                boundBytes = sumRowBytes(sorted.loadStrings(index), sorted.getRowCount());
+            }
+            sizeBytes += boundBytes <= maxBoundBytes
+                    ? boundBytes
+                    : sumDistinctBytes(sorted.loadStrings(index), sorted.rowOrder(), rowGroups);
         }
         return sizeBytes;
     }

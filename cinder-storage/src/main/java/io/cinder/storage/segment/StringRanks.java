@@ -8,8 +8,8 @@ import java.util.Arrays;
 final class StringRanks {
     private int[] codesByRank = new int[0];
 
-    /// Never empty, because NULL rows read its first element.
-    private int[] ranksByCode = new int[1];
+    /// NULL rows read its first element, and a kernel loads whole vectors of it.
+    private int[] ranksByCode = new int[PackingKernels.PADDING_COUNT];
 
     private int[] ranksByRow = new int[0];
     private int rankCount;
@@ -55,6 +55,19 @@ final class StringRanks {
             computeRowRanks(vector, rowCount);
         }
         return ranksByRow;
+    }
+
+    /// Returns the rank of each row whose code is `field` of `words`.
+    int[] rankRows(long[] words, PackedField field, int rowCount) {
+        ranksByRow = ScratchArrays.ensureLength(ranksByRow, rowCount + PackingKernels.PADDING_COUNT);
+        readRanks(words, 0, rowCount, field, ranksByRow);
+        return ranksByRow;
+    }
+
+    /// Stores the ranks of the codes in `field` of `count` words from `start` on.
+    void readRanks(long[] words, int start, int count, PackedField field, int[] target) {
+        PackingKernels.extractOffsets(words, start, count, field, target);
+        PackingKernels.translateCodes(target, count, ranksByCode, (int) field.getMax() + 1);
     }
 
     private void computeRowRanks(StringVector vector, int rowCount) {

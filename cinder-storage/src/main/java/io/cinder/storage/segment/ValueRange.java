@@ -29,6 +29,11 @@ record ValueRange(long min, long max) {
         return max - min;
     }
 
+    /// Returns the number of bits of the span.
+    int getBitWidth() {
+        return Long.SIZE - Long.numberOfLeadingZeros(getSpan());
+    }
+
     /// A separate class, so that it is not loaded without the Vector API.
     private static final class VectorKernel {
         private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;

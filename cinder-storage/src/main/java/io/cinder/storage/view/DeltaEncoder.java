@@ -72,7 +72,7 @@ public final class DeltaEncoder {
         }
         BucketFunction.computeHashes(schema, batch, hashes);
         Arrays.fill(cells, 0, rowCount, 0);
-        if (!partitions.addOnlyPartition(schema, batch)) {
+        if (partitions.findOnlyPartition(schema, batch) == PartitionIndexer.SEVERAL_PARTITIONS) {
             partitions.addPartitionOffsets(schema, batch, cells);
         }
         int tabletCount = Math.multiplyExact(partitions.getPartitionCount(), schema.bucketCount());

@@ -1,0 +1,52 @@
+package io.cinder.load.pipeline;
+
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.format.ChunkParser;
+import io.cinder.format.InputChunk;
+import io.cinder.format.ParseResult;
+import io.cinder.load.transform.RowMapping;
+
+/// Encodes one chunk whose text arrives as consecutive windows. Text, fields and vectors stay in the L2 cache, and only
+/// packed rows reach the memory. One task uses it, with its workspace.
+final class WindowEncoder {
+    /// The vectors of this many values, 256 KiB, are packed at a time.
+    private static final int BATCH_VALUE_COUNT = 32 << 10;
+
+    /// Packing has a fixed cost for each column.
+    private static final int MIN_BATCH_ROW_COUNT = 256;
+
+    private static final int MAX_BATCH_ROW_COUNT = 1_024;
+
+    /// Beyond this, even the smallest batches exceed the cache, and most values are usually NULL.
+    static final int MAX_COLUMN_COUNT = 512;
+
+    private final ChunkOutput output;
+    private final ChunkParser.Windows windows;
+    private ParseResult result = ParseResult.EMPTY;
+
+    /// @param mapping a projection
+    /// @param expectedBytes the size of the chunk, approximately
+    WindowEncoder(RowMapping mapping, ChunkOutput output, int expectedBytes, TaskWorkspace workspace) {
+        this.output = output;
+        ColumnBatch batch = workspace.getBatch(mapping.getInputPlan());
+        int rowCount =
+                Math.clamp(BATCH_VALUE_COUNT / batch.getVectors().size(), MIN_BATCH_ROW_COUNT, MAX_BATCH_ROW_COUNT);
+        windows = workspace.parser.openWindows(batch, expectedBytes, rowCount, rows -> {
+            workspace.checkNotCancelled();
+            return output.appendBatch(mapping.projectRows(rows));
+        });
+    }
+
+    void addWindow(InputChunk window) {
+        // After a fatal error, windows may be cut wrongly.
+        if (result.fatalError() == null) {
+            result = result.append(windows.parseWindow(window));
+        }
+    }
+
+    EncodedChunk finishChunk() {
+        windows.finishRows();
+        output.encodeAppendedRows();
+        return new EncodedChunk(result, output.getSegments(), 0);
+    }
+}
