@@ -1,5 +1,6 @@
 package io.cinder.format;
 
+import java.util.Optional;
 import com.google.common.collect.Iterables;
 import io.cinder.format.convert.FieldMapping;
 import java.util.List;
@@ -11,11 +12,12 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param deleteCondition for [MergeType#MERGE], the condition for a tombstone, which the caller evaluates
 /// @param sequenceColumnName the column that the load expects to be the sequence column of its table
+/// @param debezium present if the records of a routine load are change events of Debezium
 public record ChangeOptions(
         MergeType mergeType,
         @Nullable String deleteCondition,
-        @Nullable String sequenceColumnName) {
-    public static final ChangeOptions NONE = new ChangeOptions(MergeType.APPEND, null, null);
+        @Nullable String sequenceColumnName, @Nullable Debezium debezium) {
+    public static final ChangeOptions NONE = new ChangeOptions(MergeType.APPEND, null, null, null);
 
     public static final String SEQUENCE_OPTION = "function_column.sequence_col";
 
@@ -25,6 +27,15 @@ public record ChangeOptions(
         /// Every row is a tombstone.
         DELETE,
         MERGE
+    }
+
+    /// @param decimalEncoding that of the strings for DECIMAL columns in events without a schema; null if not stated
+    public record Debezium(@Nullable DecimalEncoding decimalEncoding) {}
+
+    public enum DecimalEncoding {
+        /// The unscaled value, for the scale of the column.
+        BASE64,
+        TEXT
     }
 
     static ChangeOptions parse(OptionReader reader) {
@@ -45,6 +56,16 @@ public record ChangeOptions(
                 .toList();
         OptionReader.checkOption(
                 sequenceNames.size() <= 1, "Option merge_condition contradicts its synonym " + SEQUENCE_OPTION);
-        return new ChangeOptions(mergeType, deleteCondition, Iterables.getFirst(sequenceNames, null));
+        return new ChangeOptions(mergeType, deleteCondition, Iterables.getFirst(sequenceNames, null), parseEnvelope(reader));
+    }
+
+    private static @Nullable Debezium parseEnvelope(OptionReader reader) {
+        String envelope = reader.findText("envelope").orElse("none");
+        boolean isDebezium = envelope.equalsIgnoreCase("debezium");
+        OptionReader.checkOption(isDebezium || envelope.equalsIgnoreCase("none"), "Option envelope must be debezium or none");
+        Optional<DecimalEncoding> decimalEncoding = reader.parseOption(
+                text -> DecimalEncoding.valueOf(text.toUpperCase(Locale.ROOT)), "base64 or text", "decimal_encoding");
+        OptionReader.checkOption(isDebezium || decimalEncoding.isEmpty(), "Option decimal_encoding requires envelope=debezium");
+        return isDebezium ? new Debezium(decimalEncoding.orElse(null)) : null;
     }
 }

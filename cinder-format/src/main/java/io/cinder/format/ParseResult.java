@@ -1,5 +1,7 @@
 package io.cinder.format;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
 import io.cinder.format.convert.RejectionLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +52,19 @@ public record ParseResult(
                 fatalError == null && fatalRow != null
                         ? locateRow(lineOfOffset, fatalRow.getKey(), fatalRow.getValue())
                         : fatalError);
+    }
+
+    /// Adds rows that another step rejected, which `rejections` has by line.
+    public ParseResult addRejections(RejectionLog rejections) {
+        if (rejections.getRowCount() == 0) {
+            return this;
+        }
+        ParseResult added = of(0, rejections, line -> line, fatalError);
+        List<RejectedRow> firstRows = Stream.concat(rejectedRows.stream(), added.rejectedRows.stream())
+                .sorted(Comparator.comparingLong(RejectedRow::line))
+                .limit(RejectionLog.MAX_DETAIL_COUNT)
+                .toList();
+        return new ParseResult(lineCount, rejectedRowCount + added.rejectedRowCount, firstRows, added.fatalError);
     }
 
     private static RejectedRow locateRow(IntToLongFunction lineOfOffset, int offset, RejectionLog.Detail detail) {

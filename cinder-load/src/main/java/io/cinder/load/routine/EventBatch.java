@@ -1,5 +1,9 @@
 package io.cinder.load.routine;
 
+import io.cinder.format.convert.RejectionLog;
+import io.cinder.format.value.InvalidValueException;
+import java.util.Arrays;
+import io.cinder.format.debezium.DebeziumDecoder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
@@ -158,6 +162,23 @@ public final class EventBatch {
     ParseResult parseValues(
             ChunkParser parser, InputPlan plan, ColumnBatch rows, int maxRowCount, Runnable onBatchFull) {
         return parser.parseMessages(plan, values, valueOffsets, eventCount, rows, maxRowCount, onBatchFull);
+    }
+
+    /// Returns a batch for [#parseValues], in which an event that `decoder` rejects has no value.
+    ///
+    /// @param rejections gets those events by line
+    EventBatch decodeValues(DebeziumDecoder decoder, RejectionLog rejections) {
+        var decoded = new EventBatch(start);
+        for (int index = 0; index < eventCount; index++) {
+            byte[] value = new byte[0];
+            try {
+                value = decoder.decodeEvent(Arrays.copyOfRange(values, valueOffsets[index], valueOffsets[index + 1]));
+            } catch (InvalidValueException failure) {
+                rejections.addRow(index + 1, () -> new RejectionLog.Detail(null, null, failure.getMessage()));
+            }
+            decoded.addEvent(getEvent(index), ByteBuffer.wrap(value));
+        }
+        return decoded;
     }
 
     /// Returns a batch with the records from `firstEvent` to `endEvent`.

@@ -1,5 +1,8 @@
 package io.cinder.load.routine;
 
+import io.cinder.format.convert.RejectionLog;
+import io.cinder.format.ChangeOptions;
+import io.cinder.format.debezium.DebeziumDecoder;
 import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
@@ -168,14 +171,17 @@ public final class EventEncoder {
         Runnable addSegments =
                 () -> transformer.transformBatch(rows, workspace.parser::getRowLine, output::encodeBatch);
         workspace.parser.setNextExclusion(transformer::excludeRow);
-        ParseResult result = batch.parseValues(
+        ChangeOptions.Debezium debezium = mapping.getInputPlan().getOptions().changes().debezium();
+        var invalidEvents = new RejectionLog();
+        EventBatch decoded = debezium == null ? batch : batch.decodeValues(new DebeziumDecoder(mapping.getSchema(), debezium), invalidEvents);
+        ParseResult result = decoded.parseValues(
                 workspace.parser,
                 mapping.getInputPlan(),
                 rows,
                 workspace.getMaxRowCount(mapping.getSchema().columns().size()),
                 addSegments);
         addSegments.run();
-        return result;
+        return result.addRejections(invalidEvents);
     }
 
     /// A commit charges all its invalid rows to the window in which it starts. So it ends before an invalid record

@@ -128,19 +128,7 @@ public final class RowTransformer {
 
     /// Adds the rows that this transformer rejected to the result of parsing the same chunk.
     public ParseResult mergeResult(ParseResult parsed) {
-        if (rejections.getRowCount() == 0) {
-            return parsed;
-        }
-        ParseResult transformed = ParseResult.of(0, rejections, line -> line, parsed.fatalError());
-        List<RejectedRow> firstRows = Stream.concat(parsed.rejectedRows().stream(), transformed.rejectedRows().stream())
-                .sorted(Comparator.comparingLong(RejectedRow::line))
-                .limit(RejectionLog.MAX_DETAIL_COUNT)
-                .toList();
-        return new ParseResult(
-                parsed.lineCount(),
-                parsed.rejectedRowCount() + rejections.getRowCount(),
-                firstRows,
-                transformed.fatalError());
+        return parsed.addRejections(rejections);
     }
 
     /// Returns whether the strings of all slices so far exceed what one batch may compute.

@@ -1,5 +1,7 @@
 package io.cinder.server.fileload;
 
+import io.cinder.protocol.transaction.Overwrite;
+import io.cinder.format.InputDialect;
 import static io.cinder.format.OptionReader.checkOption;
 
 import io.cinder.core.schema.Partitioning;
@@ -83,6 +85,9 @@ final class FileLoadProperties {
         Set<String> unknownNames = new TreeSet<>(InputOptions.findUnknownNames(options));
         unknownNames.remove(FileOptions.COLUMNS_FROM_PATH);
         checkOption(unknownNames.isEmpty(), "The load properties " + unknownNames + " are not supported");
+        checkOption(
+                InputOptions.parse(options, InputDialect.NATIVE).changes().debezium() == null,
+                "Only a routine load supports the option envelope");
         return options;
     }
 
