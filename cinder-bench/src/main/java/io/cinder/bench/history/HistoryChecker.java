@@ -20,6 +20,7 @@ public final class HistoryChecker {
     private final List<HistoryEvent> events;
     private final Findings findings = new Findings();
     private final CorrectionModel corrections = new CorrectionModel(findings);
+    private final KeyHistory keys = new KeyHistory(findings);
     private final NavigableMap<Long, BatchHistory> batches = new TreeMap<>();
 
     private HistoryChecker(List<HistoryEvent> events) {
@@ -42,7 +43,10 @@ public final class HistoryChecker {
                 read.batches().forEach((batchId, digest) -> getBatch(batchId).addObservation(read, digest));
             case LabelRead read
             when read.showsCommit() -> getBatch(read.batchId()).addEvidence(read);
+            case HistoryEvent.KeyWrite write -> keys.addWrite(write);
+            case HistoryEvent.KeyRevert revert -> keys.addRevert(revert);
             case LabelRead _,
+            HistoryEvent.KeyRead _,
                     PartitionRead _,
                     HistoryEvent.CorrectionStep _,
                     HistoryEvent.CorrectedRead _,
@@ -66,7 +70,8 @@ public final class HistoryChecker {
                 findings.recordCheck(Promise.CORRECTED, read.ids().equals(read.expectedIds()), read::toString);
             case Fault fault when fault.progressExpected() -> checkProgress(fault);
             case Stall stall -> findings.recordCheck(Promise.NO_STALL, false, stall::description);
-            case Fault _, FailedRead _ -> {}
+            case HistoryEvent.KeyRead read -> keys.checkRead(read);
+            case Fault _, FailedRead _, HistoryEvent.KeyWrite _, HistoryEvent.KeyRevert _ -> {}
         }
     }
 

@@ -10,7 +10,8 @@ public enum Promise {
     OFFSETS("A query sees each Kafka partition up to its stored offset"),
     NO_STALL("One faulty replica blocks nothing, and the cluster recovers"),
     EXACT("Valid rows are stored exactly; invalid input loads nothing"),
-    CORRECTED("Reverts, deletes, restores and earlier snapshots have exactly their rows");
+    CORRECTED("Reverts, deletes, restores and earlier snapshots have exactly their rows"),
+    KEYED("A key has its highest change by sequence, commit and position");
 
     private final String statement;
 

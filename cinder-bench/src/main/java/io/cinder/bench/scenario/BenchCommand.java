@@ -30,6 +30,7 @@ import picocli.CommandLine.Option;
         name = "bench",
         subcommands = {
             DriveCommand.class,
+            KeysCommand.class,
             ServeFilesCommand.class,
             ReportCommand.class,
             ControlPlaneCommand.class,

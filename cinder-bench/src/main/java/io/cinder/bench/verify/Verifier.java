@@ -87,6 +87,7 @@ public record Verifier(
             Runnable afterFaults) {
         long startNanos = System.nanoTime();
         var readers = new ReadWorkload(context);
+        var keys = new KeyWorkload(context);
         try {
             List<Workload> workloads = new ArrayList<>(List.of(new PushWorkload(context), readers));
             if (removesRows) {
@@ -94,6 +95,7 @@ public record Verifier(
                         new CorrectionWorkload(context, cluster.localCluster().map(LocalCluster::getImportDirectory)));
                 workloads.add(new CatalogWorkload(context));
                 workloads.add(new ViewWorkload(context));
+                workloads.add(keys);
             }
             cluster.localCluster()
                     .ifPresent(local -> workloads.add(1, new FileLoadWorkload(context, local.getImportDirectory())));
@@ -104,6 +106,9 @@ public record Verifier(
             runUnderFaults(context, workloads, scenario);
             afterFaults.run();
             readers.readFinalState();
+            if (removesRows) {
+ keys.readFinalState();
+}
         } catch (CinderException | UncheckedIOException failure) {
             context.recordEvent(
                     startNanos, interval -> new HistoryEvent.Stall(interval, String.valueOf(failure.getMessage())));

@@ -25,6 +25,7 @@ class BrokenBuildTest {
     @CsvSource(textBlock = """
             NO_LABEL_CHECK,                pause,         ONCE
             COMMIT_ON_ONE_ACKNOWLEDGEMENT, lose-minority, DURABLE|NO_STALL
+            IGNORE_SEQUENCE,               pause,         KEYED
             READ_ACROSS_GAP,               lose-minority, ATOMIC|VISIBLE|NO_GAP
             """)
     void verifierReportsViolatedPromise(Defect defect, String fault, String expectedPromises, @TempDir Path directory)

@@ -1,5 +1,10 @@
 package io.cinder.tests.cli;
 
+import org.junit.jupiter.api.extension.ExtendWith;
+import java.util.stream.Gatherers;
+import io.cinder.tests.harness.TestCluster;
+import java.util.stream.Stream;
+import io.cinder.tests.harness.SharedCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -51,6 +56,21 @@ class WorkloadCommandsTest {
                 QUICK_COMPILER);
 
         assertThat(output.text()).contains("PASSED", "LIMIT_EXCEEDED");
+    }
+
+    @Test
+    @ExtendWith(SharedCluster.class)
+    void twoClientsOfKeyedChangesGetTheAnswersOfTheirModels(TestCluster cluster) {
+        String database = cluster.createDatabase();
+        assertThat(Stream.of(0, 1)
+                        .gather(Gatherers.mapConcurrent(2, index -> CommandOutput.runCinder(
+                                "bench", "keys", "--dir=" + cluster.getLocalCluster().getDirectory(), "--database=" + database,
+                                "--client-count=2", "--client-index=" + index, "--keys=2000", "--rate=4000", "--batch-rows=100",
+                                "--duration=2s", "--no-settle"))))
+                .allSatisfy(output -> {
+                    assertThat(output.exitCode()).as(output.text()).isZero();
+                    assertThat(output.text()).contains("\"wrongAnswerCount\":0");
+                });
     }
 
     @Test
