@@ -33,6 +33,7 @@
     <module>cinder-cli</module>
     <module>cinder-simulation</module>
     <module>cinder-tests</module>
+    <module>cinder-flink-cdc-tests</module>
     <module>cinder-flink-doris-tests</module>
     <module>cinder-flink-starrocks-tests</module>
   </modules>

@@ -1,10 +1,10 @@
 package io.cinder.format;
 
-import java.util.Optional;
 import com.google.common.collect.Iterables;
 import io.cinder.format.convert.FieldMapping;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 public record ChangeOptions(
         MergeType mergeType,
         @Nullable String deleteCondition,
-        @Nullable String sequenceColumnName, @Nullable Debezium debezium) {
+        @Nullable String sequenceColumnName,
+        @Nullable Debezium debezium) {
     public static final ChangeOptions NONE = new ChangeOptions(MergeType.APPEND, null, null, null);
 
     public static final String SEQUENCE_OPTION = "function_column.sequence_col";
@@ -56,16 +57,19 @@ public record ChangeOptions(
                 .toList();
         OptionReader.checkOption(
                 sequenceNames.size() <= 1, "Option merge_condition contradicts its synonym " + SEQUENCE_OPTION);
-        return new ChangeOptions(mergeType, deleteCondition, Iterables.getFirst(sequenceNames, null), parseEnvelope(reader));
+        return new ChangeOptions(
+                mergeType, deleteCondition, Iterables.getFirst(sequenceNames, null), parseEnvelope(reader));
     }
 
     private static @Nullable Debezium parseEnvelope(OptionReader reader) {
         String envelope = reader.findText("envelope").orElse("none");
         boolean isDebezium = envelope.equalsIgnoreCase("debezium");
-        OptionReader.checkOption(isDebezium || envelope.equalsIgnoreCase("none"), "Option envelope must be debezium or none");
+        OptionReader.checkOption(
+                isDebezium || envelope.equalsIgnoreCase("none"), "Option envelope must be debezium or none");
         Optional<DecimalEncoding> decimalEncoding = reader.parseOption(
                 text -> DecimalEncoding.valueOf(text.toUpperCase(Locale.ROOT)), "base64 or text", "decimal_encoding");
-        OptionReader.checkOption(isDebezium || decimalEncoding.isEmpty(), "Option decimal_encoding requires envelope=debezium");
+        OptionReader.checkOption(
+                isDebezium || decimalEncoding.isEmpty(), "Option decimal_encoding requires envelope=debezium");
         return isDebezium ? new Debezium(decimalEncoding.orElse(null)) : null;
     }
 }

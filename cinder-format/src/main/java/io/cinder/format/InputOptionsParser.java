@@ -134,7 +134,9 @@ final class InputOptionsParser {
                                 && options.csvSyntax().escapeSequences() != CsvSyntax.EscapeSequences.DECODED),
                 "Options null_value, empty_value, empty_field_as_null and escape_sequences require a CSV format");
         checkOption(
-                options.changes().debezium() == null || (options.format() == InputFormat.JSON && options.jsonRoot().steps().isEmpty()),
+                options.changes().debezium() == null
+                        || (options.format() == InputFormat.JSON
+                                && options.jsonRoot().steps().isEmpty()),
                 "Option envelope=debezium requires format=json, and no json_root");
         checkOption(
                 options.format() != InputFormat.PARQUET || options.encoding().equals(UTF_8),

@@ -1,9 +1,8 @@
 package io.cinder.format;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
 import io.cinder.format.convert.RejectionLog;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;

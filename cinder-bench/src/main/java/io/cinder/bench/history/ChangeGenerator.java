@@ -1,10 +1,11 @@
 package io.cinder.bench.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.SplittableRandom;
+
 import io.cinder.tools.support.RawRequest;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /// Generates the changes of one client, which owns the keys from `firstKey` on. A seed determines every batch.
@@ -43,8 +44,7 @@ public record ChangeGenerator(long seed, long firstKey, int keyCount, int batchR
                 CREATE TABLE IF NOT EXISTS %s (id BIGINT, revision INT NOT NULL, amount INT NOT NULL, store_id INT NOT NULL,
                   status VARCHAR(16), reference VARCHAR(16))
                 PRIMARY KEY (id) DISTRIBUTED BY HASH (id) BUCKETS %d
-                PROPERTIES ('function_column.sequence_col' = 'revision', 'replication_num' = '%d')"""
-                .formatted(table, bucketCount, replicaCount);
+                PROPERTIES ('function_column.sequence_col' = 'revision', 'replication_num' = '%d')""".formatted(table, bucketCount, replicaCount);
     }
 
     /// Appends the values of [#COLUMNS] as CSV.
@@ -90,9 +90,15 @@ public record ChangeGenerator(long seed, long firstKey, int keyCount, int batchR
 
     public RawRequest createPush(String database, String table, int batchIndex) {
         var csv = new StringBuilder();
-        visitChanges(batchIndex, (keyIndex, revision, amount) -> appendRow(csv, firstKey + keyIndex, revision, amount)
-                .append(amount == DELETED ? ",1\n" : ",0\n"));
-        return RawRequest.ofPush(database, table, formatLabel(batchIndex), ByteBuffer.wrap(csv.toString().getBytes(UTF_8)))
+        visitChanges(
+                batchIndex,
+                (keyIndex, revision, amount) -> appendRow(csv, firstKey + keyIndex, revision, amount)
+                        .append(amount == DELETED ? ",1\n" : ",0\n"));
+        return RawRequest.ofPush(
+                        database,
+                        table,
+                        formatLabel(batchIndex),
+                        ByteBuffer.wrap(csv.toString().getBytes(UTF_8)))
                 .withHeader("columns", COLUMNS + ", __op");
     }
 

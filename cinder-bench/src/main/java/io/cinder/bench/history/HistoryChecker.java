@@ -46,7 +46,7 @@ public final class HistoryChecker {
             case HistoryEvent.KeyWrite write -> keys.addWrite(write);
             case HistoryEvent.KeyRevert revert -> keys.addRevert(revert);
             case LabelRead _,
-            HistoryEvent.KeyRead _,
+                    HistoryEvent.KeyRead _,
                     PartitionRead _,
                     HistoryEvent.CorrectionStep _,
                     HistoryEvent.CorrectedRead _,

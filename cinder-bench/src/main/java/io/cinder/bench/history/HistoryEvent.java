@@ -147,18 +147,21 @@ public sealed interface HistoryEvent {
             implements HistoryEvent {}
 
     /// An acknowledged load into the key table, from its first attempt on.
-    record KeyWrite(Interval interval, ChangeGenerator generator, int batchIndex, long commitIndex) implements HistoryEvent {}
+    record KeyWrite(Interval interval, ChangeGenerator generator, int batchIndex, long commitIndex)
+            implements HistoryEvent {}
 
     /// An acknowledged revert of a [KeyWrite]. No two of them overlap.
     ///
     /// @param snapshotBefore a snapshot without the revert
     /// @param snapshotAfter a snapshot with it
-    record KeyRevert(Interval interval, int batchIndex, long snapshotBefore, long snapshotAfter) implements HistoryEvent {}
+    record KeyRevert(Interval interval, int batchIndex, long snapshotBefore, long snapshotAfter)
+            implements HistoryEvent {}
 
     /// All rows of the key table, as CSV in the order of their keys.
     ///
     /// @param isEarlier whether it requested `snapshot` with `FOR VERSION AS OF`
-    record KeyRead(Interval interval, int replicaNumber, long snapshot, boolean isEarlier, String rows) implements HistoryEvent {}
+    record KeyRead(Interval interval, int replicaNumber, long snapshot, boolean isEarlier, String rows)
+            implements HistoryEvent {}
 
     /// A query or a label read without an answer, which a fault may cause.
     record FailedRead(Interval interval, String node, String request, String response) implements HistoryEvent {}

@@ -49,7 +49,8 @@ public final class KeyModel {
     public String formatRow(int keyIndex) {
         return hasRow(keyIndex)
                 ? ChangeGenerator.appendRow(
-                                new StringBuilder(), generator.firstKey() + keyIndex, getRevision(keyIndex), (int) winners[keyIndex])
+                                new StringBuilder(), generator.firstKey() + keyIndex, getRevision(keyIndex), (int)
+                                        winners[keyIndex])
                         .toString()
                 : "";
     }

@@ -1,21 +1,21 @@
 package io.cinder.bench.scenario;
 
-import io.cinder.bench.history.KeyModel;
-import io.cinder.bench.history.ChangeGenerator;
-import io.cinder.tools.support.RawRequest;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Duration;
-import io.cinder.bench.workload.SalesDatabase;
-import java.util.Queue;
+import io.cinder.bench.history.ChangeGenerator;
+import io.cinder.bench.history.KeyModel;
 import io.cinder.bench.workload.RequestSample;
-import java.util.concurrent.ThreadLocalRandom;
-import io.cinder.tools.support.Waits;
+import io.cinder.bench.workload.SalesDatabase;
+import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.Waits;
+import java.time.Duration;
 import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /// Sends the requests of one client, and keeps their commit indexes and answers for [#checkAnswers]. Thread-safe.
 final class KeyClient {
@@ -48,9 +48,19 @@ final class KeyClient {
             long attemptNanos = System.nanoTime();
             RawResponse response = sendRequest(push, requestTimeout);
             if (!response.allowsRetry() || attemptNanos - deadlineNanos > 0) {
-                long commitIndex = response.requireSuccess(push.target()).parseJson().required("CommitIndex").asLong();
-                batchesByCommitIndex.computeIfAbsent(commitIndex, _ -> new ConcurrentLinkedQueue<>()).add(batchIndex);
-                return new RequestSample(scheduledNanos, attemptNanos, response.endNanos(), failureCount, push.body().remaining());
+                long commitIndex = response.requireSuccess(push.target())
+                        .parseJson()
+                        .required("CommitIndex")
+                        .asLong();
+                batchesByCommitIndex
+                        .computeIfAbsent(commitIndex, _ -> new ConcurrentLinkedQueue<>())
+                        .add(batchIndex);
+                return new RequestSample(
+                        scheduledNanos,
+                        attemptNanos,
+                        response.endNanos(),
+                        failureCount,
+                        push.body().remaining());
             }
             Waits.sleepFor(RETRY_DELAY.multipliedBy(Math.min(failureCount + 1, 20)));
         }
@@ -58,7 +68,8 @@ final class KeyClient {
 
     RequestSample lookUpKey(long scheduledNanos) {
         int keyIndex = generator.drawKeyIndex(ThreadLocalRandom.current());
-        String sql = "SELECT %s FROM %s WHERE id = %d".formatted(ChangeGenerator.COLUMNS, TABLE, generator.firstKey() + keyIndex);
+        String sql = "SELECT %s FROM %s WHERE id = %d"
+                .formatted(ChangeGenerator.COLUMNS, TABLE, generator.firstKey() + keyIndex);
         return sendQuery(RawRequest.ofSql(database.getName(), sql), keyIndex, scheduledNanos, requestTimeout);
     }
 
@@ -67,8 +78,13 @@ final class KeyClient {
         RawRequest query = RawRequest.ofSql(
                 database.getName(),
                 "SELECT %s FROM %s WHERE id >= %d AND id < %d"
-                        .formatted(KeyModel.TOTALS, TABLE, generator.firstKey(), generator.firstKey() + generator.keyCount()));
-        return sendQuery(replicaNumber == null ? query : query.withReplica(replicaNumber), null, scheduledNanos, RETRY_TIMEOUT);
+                        .formatted(
+                                KeyModel.TOTALS,
+                                TABLE,
+                                generator.firstKey(),
+                                generator.firstKey() + generator.keyCount()));
+        return sendQuery(
+                replicaNumber == null ? query : query.withReplica(replicaNumber), null, scheduledNanos, RETRY_TIMEOUT);
     }
 
     /// Compares each answer with the batches at its snapshot, once all pushes have returned. Returns the number of
@@ -76,8 +92,13 @@ final class KeyClient {
     int checkAnswers() {
         var model = new KeyModel(generator);
         long appliedIndex = -1;
-        for (Answer answer : answers.stream().sorted(Comparator.comparingLong(Answer::snapshot)).toList()) {
-            batchesByCommitIndex.subMap(appliedIndex, false, answer.snapshot(), true).values().forEach(batchIndexes -> batchIndexes.forEach(model::applyBatch));
+        for (Answer answer : answers.stream()
+                .sorted(Comparator.comparingLong(Answer::snapshot))
+                .toList()) {
+            batchesByCommitIndex
+                    .subMap(appliedIndex, false, answer.snapshot(), true)
+                    .values()
+                    .forEach(batchIndexes -> batchIndexes.forEach(model::applyBatch));
             appliedIndex = answer.snapshot();
             String expected = answer.keyIndex() == null ? model.formatTotals() : model.formatRow(answer.keyIndex());
             if (!answer.text().equals(expected)) {
@@ -87,7 +108,8 @@ final class KeyClient {
         return answers.size();
     }
 
-    private RequestSample sendQuery(RawRequest query, @Nullable Integer keyIndex, long scheduledNanos, Duration timeout) {
+    private RequestSample sendQuery(
+            RawRequest query, @Nullable Integer keyIndex, long scheduledNanos, Duration timeout) {
         Waits.sleepUntil(scheduledNanos);
         long minSnapshot = batchesByCommitIndex.isEmpty() ? 0 : batchesByCommitIndex.lastKey();
         RawResponse response = sendRequest(query, timeout);
@@ -96,13 +118,16 @@ final class KeyClient {
             var answer = new Answer(body.required("snapshot").asLong(), keyIndex, KeyModel.formatAnswer(body));
             answers.add(answer);
             if (answer.snapshot() < minSnapshot) {
-                database.recordWrongAnswer("%s precedes the acknowledged commitIndex=%d".formatted(answer, minSnapshot));
+                database.recordWrongAnswer(
+                        "%s precedes the acknowledged commitIndex=%d".formatted(answer, minSnapshot));
             }
         }
-        return new RequestSample(scheduledNanos, scheduledNanos, response.endNanos(), response.allowsRetry() ? 1 : 0, 0);
+        return new RequestSample(
+                scheduledNanos, scheduledNanos, response.endNanos(), response.allowsRetry() ? 1 : 0, 0);
     }
 
     private RawResponse sendRequest(RawRequest request, Duration timeout) {
-        return database.getNode(ThreadLocalRandom.current().nextInt(database.getNodeCount())).sendRequest(request, timeout);
+        return database.getNode(ThreadLocalRandom.current().nextInt(database.getNodeCount()))
+                .sendRequest(request, timeout);
     }
 }

@@ -1,37 +1,39 @@
 package io.cinder.bench.scenario;
 
-import java.util.concurrent.Semaphore;
-import java.util.ArrayList;
-import java.time.Duration;
-import io.cinder.bench.workload.SalesDatabase;
-import java.util.stream.IntStream;
-import java.net.URI;
-import io.cinder.tools.cluster.LocalProcess;
-import java.util.Random;
-import java.util.function.BiFunction;
-import io.cinder.tools.cluster.ConnectionOptions;
+import static io.cinder.tools.support.UsageException.checkUsage;
+
+import io.cinder.bench.history.ChangeGenerator;
 import io.cinder.bench.workload.RequestSample;
-import io.cinder.client.CinderClient;
-import java.util.List;
-import io.cinder.tools.support.TaskGroup;
 import io.cinder.bench.workload.RequestSamples;
+import io.cinder.bench.workload.SalesDatabase;
+import io.cinder.client.CinderClient;
+import io.cinder.client.ClientConfig;
+import io.cinder.tools.cluster.ConnectionOptions;
+import io.cinder.tools.cluster.LocalProcess;
+import io.cinder.tools.support.BaseCommand;
+import io.cinder.tools.support.TaskGroup;
 import io.cinder.tools.support.Waits;
 import java.io.IOException;
-import picocli.CommandLine.Mixin;
-import io.cinder.tools.support.BaseCommand;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
-import org.jspecify.annotations.Nullable;
-import io.cinder.client.ClientConfig;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
-import picocli.CommandLine.Option;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import io.cinder.bench.history.ChangeGenerator;
-import static io.cinder.tools.support.UsageException.checkUsage;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /// `cinder bench keys`: one client of a run of keyed changes. The clients wait for each other in the table `clients`.
 @Command(
         name = "keys",
-        description = "Fill a key table, change it with Zipf keys, 10%% deletes and late revisions, and check every answer. The last line of output is JSON.")
+        description =
+                "Fill a key table, change it with Zipf keys, 10%% deletes and late revisions, and check every answer. The last line of output is JSON.")
 public final class KeysCommand extends BaseCommand {
     private static final int MAX_PRELOAD_PUSH_COUNT = 8;
     private static final int MAX_REQUEST_COUNT = 256;
@@ -42,10 +44,18 @@ public final class KeysCommand extends BaseCommand {
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
-    @Option(names = "--coordinator-url", split = ",", paramLabel = "URL", description = "With --url: HTTP URLs of the coordinators, whose CPU time then counts too.")
+    @Option(
+            names = "--coordinator-url",
+            split = ",",
+            paramLabel = "URL",
+            description = "With --url: HTTP URLs of the coordinators, whose CPU time then counts too.")
     List<URI> coordinatorUrls = new ArrayList<>();
 
-    @Option(names = "--database", required = true, paramLabel = "NAME", description = "A new one for each run, and the same for all its clients. It is kept.")
+    @Option(
+            names = "--database",
+            required = true,
+            paramLabel = "NAME",
+            description = "A new one for each run, and the same for all its clients. It is kept.")
     String databaseName = "";
 
     @Option(names = "--client-count", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -54,19 +64,32 @@ public final class KeysCommand extends BaseCommand {
     @Option(names = "--client-index", paramLabel = "N", description = "From 0.")
     int clientIndex;
 
-    @Option(names = "--keys", paramLabel = "N", description = "Of all clients, each of which needs 8 bytes of heap for each of its keys. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--keys",
+            paramLabel = "N",
+            description =
+                    "Of all clients, each of which needs 8 bytes of heap for each of its keys. Default: ${DEFAULT-VALUE}.")
     long keyCount = 10_000_000;
 
-    @Option(names = "--rate", paramLabel = "N", description = "Changes a second, of all clients. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "Changes a second, of all clients. Default: ${DEFAULT-VALUE}.")
     double changesPerSecond = 100_000;
 
     @Option(names = "--batch-rows", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     int batchRowCount = 10_000;
 
-    @Option(names = "--lookup-rate", paramLabel = "N", description = "Lookups by key a second, of all clients. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--lookup-rate",
+            paramLabel = "N",
+            description = "Lookups by key a second, of all clients. Default: ${DEFAULT-VALUE}.")
     double lookupsPerSecond = 20;
 
-    @Option(names = "--scan-rate", paramLabel = "N", description = "Scans a second, each of one client's keys. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--scan-rate",
+            paramLabel = "N",
+            description = "Scans a second, each of one client's keys. Default: ${DEFAULT-VALUE}.")
     double scansPerSecond = 0.2;
 
     @Option(names = "--duration", paramLabel = "DURATION", description = "Default: 60s.")
@@ -79,29 +102,46 @@ public final class KeysCommand extends BaseCommand {
     @Option(names = "--timeout", paramLabel = "DURATION", description = "Of one push or lookup. Default: 10s.")
     Duration requestTimeout = Duration.ofSeconds(10);
 
-    @Option(names = "--no-settle", description = "Do not wait for merges, which may belong to other tables. Their CPU time is then partly missing.")
+    @Option(
+            names = "--no-settle",
+            description =
+                    "Do not wait for merges, which may belong to other tables. Their CPU time is then partly missing.")
     boolean skipsSettling;
 
     private final BenchReport report = new BenchReport();
 
     @Override
     public Integer call() throws IOException {
-        checkUsage(clientIndex >= 0 && clientIndex < clientCount, "--client-index=%d is not below --client-count=%d", clientIndex, clientCount);
+        checkUsage(
+                clientIndex >= 0 && clientIndex < clientCount,
+                "--client-index=%d is not below --client-count=%d",
+                clientIndex,
+                clientCount);
         long ownKeyCount = keyCount / clientCount;
         checkUsage(
-                ownKeyCount > 0 && ownKeyCount < Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / Long.BYTES * 0.8),
+                ownKeyCount > 0
+                        && ownKeyCount
+                                < Math.min(
+                                        Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() * 0.8 / Long.BYTES),
                 "The heap of this client cannot hold the model of its %d keys; use more clients or fewer keys",
                 ownKeyCount);
         checkUsage(changesPerSecond > 0 && batchRowCount > 0, "--rate and --batch-rows must be positive");
         ClientConfig config = connection.createClientConfig();
         List<URI> coordinators = connection
                 .openLocalCluster()
-                .map(cluster -> cluster.getCoordinators().stream().map(LocalProcess::getHttpUrl).toList())
+                .map(cluster -> cluster.getCoordinators().stream()
+                        .map(LocalProcess::getHttpUrl)
+                        .toList())
                 .orElse(coordinatorUrls);
         try (var database = new SalesDatabase(config, databaseName, /* hasSharedTablets= */ false);
                 var monitor = new ClusterMonitor(config, coordinators)) {
             createTables(database);
-            var generator = new ChangeGenerator(new Random().nextLong(), clientIndex * ownKeyCount, (int) ownKeyCount, batchRowCount, ChangeGenerator.MAX_REVISION_LAG);
+            var generator = new ChangeGenerator(
+                    new Random().nextLong(),
+                    clientIndex * ownKeyCount,
+                    (int) ownKeyCount,
+                    batchRowCount,
+                    ChangeGenerator.MAX_REVISION_LAG);
             var client = new KeyClient(database, generator, requestTimeout);
             preloadKeys(generator, client, database, monitor);
             runChanges(client, database, monitor);
@@ -122,19 +162,27 @@ public final class KeysCommand extends BaseCommand {
         CinderClient client = database.getClient();
         client.executeQuery(
                 databaseName,
-                ChangeGenerator.formatCreateTable(KeyClient.TABLE, bucketCount == null ? database.getNodeCount() : bucketCount, database.getReplicaCount()));
+                ChangeGenerator.formatCreateTable(
+                        KeyClient.TABLE,
+                        bucketCount == null ? database.getNodeCount() : bucketCount,
+                        database.getReplicaCount()));
         client.executeQuery(
                 databaseName,
-                "CREATE TABLE IF NOT EXISTS clients (step STRING) DISTRIBUTED BY HASH (step) BUCKETS 1 PROPERTIES ('replication_num' = '%d')".formatted(database.getReplicaCount()));
+                "CREATE TABLE IF NOT EXISTS clients (step STRING) DISTRIBUTED BY HASH (step) BUCKETS 1 PROPERTIES ('replication_num' = '%d')"
+                        .formatted(database.getReplicaCount()));
         checkUsage(
-                database.fetchRowCount("clients WHERE step = 'preloaded'") < clientCount, "--database=%s holds an earlier run", databaseName);
+                database.fetchRowCount("clients WHERE step = 'preloaded'") < clientCount,
+                "--database=%s holds an earlier run",
+                databaseName);
     }
 
-    private void preloadKeys(ChangeGenerator generator, KeyClient client, SalesDatabase database, ClusterMonitor monitor) {
+    private void preloadKeys(
+            ChangeGenerator generator, KeyClient client, SalesDatabase database, ClusterMonitor monitor) {
         long startNanos = System.nanoTime();
         IntStream.rangeClosed(1, generator.countPreloadBatches())
                 .boxed()
-                .gather(Gatherers.mapConcurrent(MAX_PRELOAD_PUSH_COUNT, number -> client.pushBatch(-number, System.nanoTime())))
+                .gather(Gatherers.mapConcurrent(
+                        MAX_PRELOAD_PUSH_COUNT, number -> client.pushBatch(-number, System.nanoTime())))
                 .forEach(_ -> {});
         waitForClients(database, "preloaded");
         report.addFigure("preloadSeconds", Waits.getSecondsSince(startNanos));
@@ -151,9 +199,14 @@ public final class KeysCommand extends BaseCommand {
         List<RequestSample> scans = Collections.synchronizedList(new ArrayList<>());
         try (var schedules = new TaskGroup(Thread.ofPlatform().factory())) {
             schedules.startTask(() -> runSchedule(
-                    changesPerSecond / batchRowCount, startNanos, (index, nanos) -> client.pushBatch(index, nanos), pushes));
-            schedules.startTask(() -> runSchedule(lookupsPerSecond, startNanos, (_, nanos) -> client.lookUpKey(nanos), lookups));
-            schedules.startTask(() -> runSchedule(scansPerSecond, startNanos, (_, nanos) -> client.scanKeys(null, nanos), scans));
+                    changesPerSecond / batchRowCount,
+                    startNanos,
+                    (index, nanos) -> client.pushBatch(index, nanos),
+                    pushes));
+            schedules.startTask(
+                    () -> runSchedule(lookupsPerSecond, startNanos, (_, nanos) -> client.lookUpKey(nanos), lookups));
+            schedules.startTask(
+                    () -> runSchedule(scansPerSecond, startNanos, (_, nanos) -> client.scanKeys(null, nanos), scans));
         }
         double seconds = Math.max(duration.toNanos() / 1e9, new RequestSamples(pushes).getElapsedSeconds());
         waitForClients(database, "changed");
@@ -184,12 +237,18 @@ public final class KeysCommand extends BaseCommand {
     /// Starts requests at even intervals, which the clients interleave. A request that must wait counts that as
     /// latency.
     private void runSchedule(
-            double totalPerSecond, long startNanos, BiFunction<Integer, Long, RequestSample> sendRequest, List<RequestSample> samples) {
+            double totalPerSecond,
+            long startNanos,
+            BiFunction<Integer, Long, RequestSample> sendRequest,
+            List<RequestSample> samples) {
         var permits = new Semaphore(MAX_REQUEST_COUNT);
         try (var requests = new TaskGroup(Thread.ofPlatform().factory())) {
-            for (int index = 0; index < totalPerSecond / clientCount * duration.toNanos() / 1e9 && !requests.hasFailed(); index++) {
+            for (int index = 0;
+                    index < totalPerSecond / clientCount * duration.toNanos() / 1e9 && !requests.hasFailed();
+                    index++) {
                 int requestIndex = index;
-                long scheduledNanos = startNanos + (long) (((double) index * clientCount + clientIndex) * 1e9 / totalPerSecond);
+                long scheduledNanos =
+                        startNanos + (long) (((double) index * clientCount + clientIndex) * 1e9 / totalPerSecond);
                 Waits.sleepUntil(scheduledNanos - LEAD_TIME.toNanos());
                 permits.acquireUninterruptibly();
                 requests.startTask(() -> {
@@ -205,7 +264,9 @@ public final class KeysCommand extends BaseCommand {
 
     private void waitForClients(SalesDatabase database, String step) {
         database.getClient()
-                .executeQuery(databaseName, "INSERT INTO clients WITH LABEL %s_%d VALUES ('%s')".formatted(step, clientIndex, step));
+                .executeQuery(
+                        databaseName,
+                        "INSERT INTO clients WITH LABEL %s_%d VALUES ('%s')".formatted(step, clientIndex, step));
         Waits.waitUntil(
                 "all clients have " + step,
                 BARRIER_TIMEOUT,

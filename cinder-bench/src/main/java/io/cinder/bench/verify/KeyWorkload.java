@@ -1,22 +1,22 @@
 package io.cinder.bench.verify;
 
-import io.cinder.tools.support.RawRequest;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Duration;
-import java.util.List;
-import io.cinder.tools.support.TaskGroup;
-import java.util.function.Function;
-import io.cinder.tools.support.RawResponse;
+import io.cinder.bench.history.ChangeGenerator;
 import io.cinder.bench.history.HistoryEvent;
-import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
-import java.util.SplittableRandom;
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.cinder.bench.history.HistoryEvent.KeyWrite;
 import io.cinder.bench.history.KeyModel;
-import io.cinder.bench.history.ChangeGenerator;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.TaskGroup;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /// Concurrent writers of upserts and deletes for a few keys, one client that reverts their loads, and readers of all
 /// rows on every replica, at current and earlier snapshots.
@@ -44,11 +44,18 @@ final class KeyWorkload implements Workload {
 
     @Override
     public void startClients(TaskGroup clients, SplittableRandom random) {
-        sendUntilSuccess(RawRequest.ofSql(VerifyBatch.DATABASE, ChangeGenerator.formatCreateTable(TABLE, 2, ReadWorkload.REPLICA_COUNT)), random);
+        sendUntilSuccess(
+                RawRequest.ofSql(
+                        VerifyBatch.DATABASE, ChangeGenerator.formatCreateTable(TABLE, 2, ReadWorkload.REPLICA_COUNT)),
+                random);
         var generator = new ChangeGenerator(random.nextLong(), 0, KEY_COUNT, BATCH_ROW_COUNT, WRITER_COUNT);
         for (int index = 0; index < WRITER_COUNT; index++) {
             int lane = index;
-            startClient(clients, random.split(), MAX_IDLE_MILLIS, writerRandom -> writeBatch(generator, lane, writerRandom));
+            startClient(
+                    clients,
+                    random.split(),
+                    MAX_IDLE_MILLIS,
+                    writerRandom -> writeBatch(generator, lane, writerRandom));
         }
         startClient(clients, random.split(), MAX_REVERT_IDLE_MILLIS, this::revertBatch);
         for (int index = 0; index < ReadWorkload.REPLICA_COUNT; index++) {
@@ -69,7 +76,8 @@ final class KeyWorkload implements Workload {
         }
     }
 
-    private void startClient(TaskGroup clients, RandomGenerator random, int maxIdleMillis, Consumer<RandomGenerator> step) {
+    private void startClient(
+            TaskGroup clients, RandomGenerator random, int maxIdleMillis, Consumer<RandomGenerator> step) {
         clients.startTask(() -> {
             while (context.isRunning()) {
                 step.accept(random);
@@ -100,14 +108,19 @@ final class KeyWorkload implements Workload {
         KeyWrite write = writes.get(Math.max(0, writes.size() - random.nextInt(1, 10)));
         long startNanos = System.nanoTime();
         long snapshotBefore = takeSnapshot(random);
-        String sql = "REVERT LOAD WHERE LABEL = '%s'".formatted(write.generator().formatLabel(write.batchIndex()));
+        String sql =
+                "REVERT LOAD WHERE LABEL = '%s'".formatted(write.generator().formatLabel(write.batchIndex()));
         sendUntilSuccess(RawRequest.ofSql(VerifyBatch.DATABASE, sql), random);
         long snapshotAfter = takeSnapshot(random);
-        context.recordEvent(startNanos, interval -> new HistoryEvent.KeyRevert(interval, write.batchIndex(), snapshotBefore, snapshotAfter));
+        context.recordEvent(
+                startNanos,
+                interval -> new HistoryEvent.KeyRevert(interval, write.batchIndex(), snapshotBefore, snapshotAfter));
     }
 
     private long takeSnapshot(RandomGenerator random) {
-        return sendUntilSuccess(RawRequest.ofSql(VerifyBatch.DATABASE, "SELECT id FROM %s WHERE id = 0".formatted(TABLE)), random)
+        return sendUntilSuccess(
+                        RawRequest.ofSql(VerifyBatch.DATABASE, "SELECT id FROM %s WHERE id = 0".formatted(TABLE)),
+                        random)
                 .parseJson()
                 .required("snapshot")
                 .asLong();
@@ -115,9 +128,13 @@ final class KeyWorkload implements Workload {
 
     private void readRows(int replicaNumber, @Nullable Long earlierSnapshot, Function<RawRequest, RawResponse> sender) {
         String sql = "SELECT %s FROM %s %s ORDER BY id"
-                .formatted(ChangeGenerator.COLUMNS, TABLE, earlierSnapshot == null ? "" : "FOR VERSION AS OF " + earlierSnapshot);
+                .formatted(
+                        ChangeGenerator.COLUMNS,
+                        TABLE,
+                        earlierSnapshot == null ? "" : "FOR VERSION AS OF " + earlierSnapshot);
         long startNanos = System.nanoTime();
-        RawResponse response = sender.apply(RawRequest.ofSql(VerifyBatch.DATABASE, sql).withReplica(replicaNumber));
+        RawResponse response =
+                sender.apply(RawRequest.ofSql(VerifyBatch.DATABASE, sql).withReplica(replicaNumber));
         context.recordEvent(startNanos, interval -> {
             if (!response.hasSucceeded()) {
                 return response.allowsRetry()
@@ -126,7 +143,8 @@ final class KeyWorkload implements Workload {
             }
             JsonNode body = response.parseJson();
             long snapshot = earlierSnapshot == null ? body.required("snapshot").asLong() : earlierSnapshot;
-            return new HistoryEvent.KeyRead(interval, replicaNumber, snapshot, earlierSnapshot != null, KeyModel.formatAnswer(body));
+            return new HistoryEvent.KeyRead(
+                    interval, replicaNumber, snapshot, earlierSnapshot != null, KeyModel.formatAnswer(body));
         });
     }
 

@@ -107,8 +107,8 @@ public record Verifier(
             afterFaults.run();
             readers.readFinalState();
             if (removesRows) {
- keys.readFinalState();
-}
+                keys.readFinalState();
+            }
         } catch (CinderException | UncheckedIOException failure) {
             context.recordEvent(
                     startNanos, interval -> new HistoryEvent.Stall(interval, String.valueOf(failure.getMessage())));

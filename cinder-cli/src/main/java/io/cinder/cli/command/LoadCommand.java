@@ -16,6 +16,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.format.OptionReader;
 import io.cinder.load.file.FileOptions;
 import io.cinder.load.push.PushOptions;
+import io.cinder.sql.statement.SqlText;
 import io.cinder.tools.cluster.ConnectionOptions;
 import io.cinder.tools.support.BaseCommand;
 import io.cinder.tools.support.RemoteFileLoad;
@@ -31,6 +32,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -76,7 +78,7 @@ public final class LoadCommand extends BaseCommand {
     @Option(
             names = "--parallelism",
             paramLabel = "COUNT",
-            description = "Number of files in progress. Default: ${DEFAULT-VALUE}.")
+            description = "Number of files in progress; a key table gets them one by one. Default: ${DEFAULT-VALUE}.")
     int parallelism = 4;
 
     @Option(
@@ -119,19 +121,23 @@ public final class LoadCommand extends BaseCommand {
         Multiset<Outcome> outcomes = EnumMultiset.create(Outcome.class);
         try (var client = new CinderClient(config.withTimeouts(config.attemptTimeout(), retryTimeout))) {
             var pusher = new FilePusher(client, nameParts.getFirst(), nameParts.getLast(), allowsReplacedFiles);
-            files.stream()
-                    .gather(Gatherers.mapConcurrent(parallelism, file -> loadFile(pusher, file)))
-                    .forEach(report -> {
-                        outcomes.add(report.outcome());
-                        getOutput()
-                                .printf(
-                                        "[%d/%d] %s %s: %s%n",
-                                        outcomes.size(),
-                                        files.size(),
-                                        report.outcome(),
-                                        report.file(),
-                                        report.detail());
-                    });
+            Stream<FileReport> reports = files.size() > 1
+                            && isKeyTable(client, nameParts.getFirst(), nameParts.getLast())
+                    ? files.stream()
+                            .map(file -> outcomes.contains(Outcome.FAILED)
+                                    ? new FileReport(
+                                            file,
+                                            Outcome.FAILED,
+                                            "not sent, because its changes must follow those of the failed file")
+                                    : loadFile(pusher, file))
+                    : files.stream().gather(Gatherers.mapConcurrent(parallelism, file -> loadFile(pusher, file)));
+            reports.forEach(report -> {
+                outcomes.add(report.outcome());
+                getOutput()
+                        .printf(
+                                "[%d/%d] %s %s: %s%n",
+                                outcomes.size(), files.size(), report.outcome(), report.file(), report.detail());
+            });
         }
         getOutput()
                 .printf(
@@ -140,6 +146,13 @@ public final class LoadCommand extends BaseCommand {
                         outcomes.count(Outcome.SKIPPED),
                         outcomes.count(Outcome.FAILED));
         return outcomes.contains(Outcome.FAILED) ? 1 : 0;
+    }
+
+    private static boolean isKeyTable(CinderClient client, String database, String table) {
+        String sql =
+                "SELECT 1 FROM information_schema.statistics WHERE LOWER(table_schema) = LOWER(%s) AND LOWER(table_name) = LOWER(%s) AND non_unique = 0"
+                        .formatted(SqlText.quoteString(database), SqlText.quoteString(table));
+        return !client.executeQuery(null, sql).rows().isEmpty();
     }
 
     /// Options are sent as headers, and a node cannot tell a misspelled one from the header of a proxy.

@@ -1,21 +1,22 @@
 package io.cinder.format.debezium;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.cinder.core.schema.TableSchema;
+
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.HashMap;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Bytes;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.format.ChangeOptions;
 import io.cinder.format.value.InvalidValueException;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import com.google.common.primitives.Bytes;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import io.cinder.format.ChangeOptions;
 
 /// Rewrites a JSON change event as one object, with a delete flag and with the standard text of each value. Not
 /// thread-safe.
@@ -78,7 +79,8 @@ public final class DebeziumDecoder {
         }
     }
 
-    private byte[] decodePayload(JsonNode payload, Map<String, JsonNode> fieldSchemas) throws InvalidValueException, IOException {
+    private byte[] decodePayload(JsonNode payload, Map<String, JsonNode> fieldSchemas)
+            throws InvalidValueException, IOException {
         if (payload.isNull() || payload.isMissingNode()) {
             return new byte[0];
         }
@@ -101,7 +103,8 @@ public final class DebeziumDecoder {
         String operation = payload.path("op").asText();
         boolean isDeletion = operation.equals("d");
         if (!isDeletion && !List.of("c", "r", "u").contains(operation)) {
-            throw new InvalidValueException("the operation of the change event must be c, r, u or d; for t, run TRUNCATE TABLE, and skip the record");
+            throw new InvalidValueException(
+                    "the operation of the change event must be c, r, u or d; for t, run TRUNCATE TABLE, and skip the record");
         }
         if (!(payload.path(isDeletion ? "before" : "after") instanceof ObjectNode row)) {
             throw new InvalidValueException("the change event has no object in " + (isDeletion ? "before" : "after"));
@@ -112,8 +115,12 @@ public final class DebeziumDecoder {
     /// In an envelope, `before` and `after` have the same fields.
     private static Map<String, JsonNode> indexRowFields(JsonNode structSchema) {
         Map<String, JsonNode> fields = new HashMap<>();
-        structSchema.path("fields").forEach(field -> fields.put(field.path("field").asText(), field));
+        structSchema
+                .path("fields")
+                .forEach(field -> fields.put(field.path("field").asText(), field));
         JsonNode after = fields.get("after");
-        return after != null && after.has("fields") && !fields.containsKey("__deleted") ? indexRowFields(after) : fields;
+        return after != null && after.has("fields") && !fields.containsKey("__deleted")
+                ? indexRowFields(after)
+                : fields;
     }
 }

@@ -1,26 +1,27 @@
 package io.cinder.format.debezium;
 
-import java.util.Base64;
-import io.cinder.core.schema.TableSchema;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.LocalDate;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.cinder.core.schema.DataType;
-import java.time.DateTimeException;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.core.schema.TypeKind;
-import java.time.format.DateTimeFormatter;
-import java.util.TreeMap;
+import io.cinder.format.ChangeOptions;
 import io.cinder.format.value.Excerpts;
 import io.cinder.format.value.InvalidValueException;
-import java.time.temporal.ChronoUnit;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.util.Base64;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import java.math.BigInteger;
-import java.util.Map;
-import static com.google.common.base.Preconditions.checkArgument;
-import com.fasterxml.jackson.databind.node.TextNode;
-import com.fasterxml.jackson.databind.node.DecimalNode;
-import io.cinder.format.ChangeOptions;
 
 /// Decodes the decimals, dates and times of Debezium for the columns of one table. Immutable.
 ///
@@ -29,7 +30,8 @@ final class DebeziumValues {
     /// What the PostgreSQL connector sends in place of a large value that an update left unchanged.
     private static final String UNAVAILABLE_VALUE = "__debezium_unavailable_value";
 
-    private static final Pattern BASE64 = Pattern.compile("(?:[A-Za-z0-9+/]{4})*+(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?");
+    private static final Pattern BASE64 =
+            Pattern.compile("(?:[A-Za-z0-9+/]{4})*+(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?");
 
     /// No column holds more, in any encoding.
     private static final int MAX_DECIMAL_CHARACTERS = 100;
@@ -52,7 +54,8 @@ final class DebeziumValues {
         DataType type = typesByName.get(name);
         try {
             if (type != null && UNAVAILABLE_VALUE.equals(value.textValue())) {
-                throw new InvalidValueException("the event lacks the value; set REPLICA IDENTITY FULL on the source table");
+                throw new InvalidValueException(
+                        "the event lacks the value; set REPLICA IDENTITY FULL on the source table");
             }
             if (value.isNull()) {
                 return value;
@@ -64,7 +67,8 @@ final class DebeziumValues {
         } catch (InvalidValueException failure) {
             throw new InvalidValueException("field %s: %s".formatted(Excerpts.formatText(name), failure.getMessage()));
         } catch (IllegalArgumentException | DateTimeException | ArithmeticException _) {
-            throw new InvalidValueException("field %s does not have the encoding of its type".formatted(Excerpts.formatText(name)));
+            throw new InvalidValueException(
+                    "field %s does not have the encoding of its type".formatted(Excerpts.formatText(name)));
         }
     }
 
@@ -73,10 +77,15 @@ final class DebeziumValues {
         // Flink CDC bundles Kafka under a longer package name, which its events then have.
         return switch (name.substring(Math.max(0, name.indexOf("org.apache.kafka.")))) {
             case "org.apache.kafka.connect.data.Decimal" ->
-                value.isNumber() ? value : decodeDecimal(value, Integer.parseInt(schema.at("/parameters/scale").asText()));
+                value.isNumber()
+                        ? value
+                        : decodeDecimal(
+                                value,
+                                Integer.parseInt(schema.at("/parameters/scale").asText()));
             case "io.debezium.data.VariableScaleDecimal" -> decodeVariableScale(value);
             case "io.debezium.time.Date", "org.apache.kafka.connect.data.Date" -> decodeDate(value);
-            case "io.debezium.time.Timestamp", "org.apache.kafka.connect.data.Timestamp" -> decodeTime(value, ChronoUnit.MILLIS);
+            case "io.debezium.time.Timestamp", "org.apache.kafka.connect.data.Timestamp" ->
+                decodeTime(value, ChronoUnit.MILLIS);
             case "io.debezium.time.MicroTimestamp" -> decodeTime(value, ChronoUnit.MICROS);
             case "io.debezium.time.NanoTimestamp" -> decodeTime(value, ChronoUnit.NANOS);
             default -> value;
@@ -127,7 +136,8 @@ final class DebeziumValues {
 
     private static JsonNode decodeDecimal(JsonNode value, int scale) {
         checkArgument(value.isTextual() && value.textValue().length() <= MAX_DECIMAL_CHARACTERS);
-        return DecimalNode.valueOf(new BigDecimal(new BigInteger(Base64.getDecoder().decode(value.textValue())), scale));
+        return DecimalNode.valueOf(
+                new BigDecimal(new BigInteger(Base64.getDecoder().decode(value.textValue())), scale));
     }
 
     private static JsonNode decodeDate(JsonNode value) {
@@ -135,7 +145,8 @@ final class DebeziumValues {
     }
 
     private static JsonNode decodeTime(JsonNode value, ChronoUnit unit) {
-        return TextNode.valueOf(DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(LocalDate.EPOCH.atStartOfDay().plus(getLong(value), unit)));
+        return TextNode.valueOf(DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(
+                LocalDate.EPOCH.atStartOfDay().plus(getLong(value), unit)));
     }
 
     private static long getLong(JsonNode value) {

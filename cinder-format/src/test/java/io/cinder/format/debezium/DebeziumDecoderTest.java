@@ -1,19 +1,20 @@
 package io.cinder.format.debezium;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import io.cinder.core.schema.Column;
-import org.jspecify.annotations.Nullable;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.cinder.core.schema.TableSchema;
-import io.cinder.format.value.InvalidValueException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.format.ChangeOptions;
 import io.cinder.format.ChangeOptions.DecimalEncoding;
+import io.cinder.format.value.InvalidValueException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DebeziumDecoderTest {
     private static final TableSchema TABLE = new TableSchema(
@@ -60,12 +61,16 @@ class DebeziumDecoderTest {
     void usesTheScaleOfEachEventsSchema() {
         String event = """
                 {"schema":{"fields":[{"field":"after","fields":[{"field":"price","name":"org.apache.kafka.connect.data.Decimal",\
-                "parameters":{"scale":"%d"}}]}]},"payload":{"op":"c","after":{"price":"BNI="}}}""";
+                "parameters":{"scale":"SCALE"}}]}]},"payload":{"op":"c","after":{"price":"BNI="}}}""";
         DebeziumDecoder decoder = createDecoder(null);
-        assertThat(Stream.of(1, 1, 0, 1).map(scale -> decodeEvent(decoder, event.formatted(scale))))
+        assertThat(Stream.of(1, 1, 0, 1).map(scale -> decodeEvent(decoder, event.replace("SCALE", "" + scale))))
                 .containsExactly(
-                        "{\"price\":123.4,\"__op\":0}", "{\"price\":123.4,\"__op\":0}", "{\"price\":1234,\"__op\":0}", "{\"price\":123.4,\"__op\":0}");
-        assertThat(Stream.of("", "null", "{\"schema\":null,\"payload\":null}").map(tombstone -> decodeEvent(decoder, tombstone)))
+                        "{\"price\":123.4,\"__op\":0}",
+                        "{\"price\":123.4,\"__op\":0}",
+                        "{\"price\":1234,\"__op\":0}",
+                        "{\"price\":123.4,\"__op\":0}");
+        assertThat(Stream.of("", "null", "{\"schema\":null,\"payload\":null}")
+                        .map(tombstone -> decodeEvent(decoder, tombstone)))
                 .containsOnly("");
     }
 

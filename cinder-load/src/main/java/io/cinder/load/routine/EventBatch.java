@@ -1,9 +1,5 @@
 package io.cinder.load.routine;
 
-import io.cinder.format.convert.RejectionLog;
-import io.cinder.format.value.InvalidValueException;
-import java.util.Arrays;
-import io.cinder.format.debezium.DebeziumDecoder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
@@ -14,10 +10,14 @@ import io.cinder.format.ChunkParser;
 import io.cinder.format.InputChunk;
 import io.cinder.format.InputPlan;
 import io.cinder.format.ParseResult;
+import io.cinder.format.convert.RejectionLog;
+import io.cinder.format.debezium.DebeziumDecoder;
+import io.cinder.format.value.InvalidValueException;
 import io.cinder.protocol.routine.ConsumedRange;
 import io.cinder.protocol.routine.RecordChecksum;
 import io.cinder.protocol.routine.TopicOffsets;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,19 +1,19 @@
 package io.cinder.load.routine;
 
-import io.cinder.format.convert.RejectionLog;
-import io.cinder.format.ChangeOptions;
-import io.cinder.format.debezium.DebeziumDecoder;
 import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
+import io.cinder.format.ChangeOptions;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputFormat;
 import io.cinder.format.InputOptions;
 import io.cinder.format.ParseResult;
 import io.cinder.format.RejectedRow;
+import io.cinder.format.convert.RejectionLog;
+import io.cinder.format.debezium.DebeziumDecoder;
 import io.cinder.load.pipeline.ChunkOutput;
 import io.cinder.load.pipeline.TaskWorkspace;
 import io.cinder.load.transform.RowMapping;
@@ -171,9 +171,12 @@ public final class EventEncoder {
         Runnable addSegments =
                 () -> transformer.transformBatch(rows, workspace.parser::getRowLine, output::encodeBatch);
         workspace.parser.setNextExclusion(transformer::excludeRow);
-        ChangeOptions.Debezium debezium = mapping.getInputPlan().getOptions().changes().debezium();
+        ChangeOptions.Debezium debezium =
+                mapping.getInputPlan().getOptions().changes().debezium();
         var invalidEvents = new RejectionLog();
-        EventBatch decoded = debezium == null ? batch : batch.decodeValues(new DebeziumDecoder(mapping.getSchema(), debezium), invalidEvents);
+        EventBatch decoded = debezium == null
+                ? batch
+                : batch.decodeValues(new DebeziumDecoder(mapping.getSchema(), debezium), invalidEvents);
         ParseResult result = decoded.parseValues(
                 workspace.parser,
                 mapping.getInputPlan(),

@@ -93,8 +93,11 @@ final class ChangeLayout {
                     ErrorCode.UNSUPPORTED,
                     "%s requires a PRIMARY KEY or UNIQUE KEY table"
                             .formatted(
-                                    changes.debezium() != null ? "Option envelope" : changes.sequenceColumnName() == null ? "Option merge_type=" + changes.mergeType()
-                                            : "A sequence column or merge_condition"));
+                                    changes.debezium() != null
+                                            ? "Option envelope"
+                                            : changes.sequenceColumnName() == null
+                                                    ? "Option merge_type=" + changes.mergeType()
+                                                    : "A sequence column or merge_condition"));
         }
     }
 

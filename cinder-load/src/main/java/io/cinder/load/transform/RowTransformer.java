@@ -5,19 +5,16 @@ import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.schema.Column;
 import io.cinder.format.ParseResult;
-import io.cinder.format.RejectedRow;
 import io.cinder.format.convert.RejectionLog;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.StringLimit;
 import io.cinder.sql.expression.Vectors;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Applies a [RowMapping] to the batches of one chunk. A row whose expression fails, or whose result does not fit

@@ -1,11 +1,10 @@
 package io.cinder.server.fileload;
 
-import io.cinder.protocol.transaction.Overwrite;
-import io.cinder.format.InputDialect;
 import static io.cinder.format.OptionReader.checkOption;
 
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.Values;
+import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
 import io.cinder.format.OptionReader;
 import io.cinder.load.file.FileOptions;

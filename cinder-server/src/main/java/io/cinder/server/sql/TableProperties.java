@@ -65,7 +65,6 @@ public final class TableProperties {
                     !Boolean.parseBoolean(properties.get(TableDefinition.SHARED_TABLETS_PROPERTY)),
                     "A key table cannot have shared_tablets=true, because the rows of a key must be in one tablet");
             KeyTableRules.checkSchema(statement.schema());
-            throw new CinderException(ErrorCode.UNSUPPORTED, "PRIMARY KEY and UNIQUE KEY tables are not supported yet");
         }
         checkDistribution(statement.schema(), properties);
         checkFlags(properties);

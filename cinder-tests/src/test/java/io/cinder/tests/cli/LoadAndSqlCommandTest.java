@@ -54,6 +54,18 @@ class LoadAndSqlCommandTest {
     }
 
     @Test
+    void loadsTheFilesOfAKeyTableInOrderUpToAFailure() throws IOException {
+        executeStatements("DROP TABLE items", "CREATE TABLE items (id INT, name VARCHAR(20)) PRIMARY KEY (id)");
+        CommandOutput output = loadFiles(
+                writeFile("large.csv", "1,first\n".repeat(500_000)),
+                writeFile("small.csv", "1,second\n"),
+                writeFile("invalid.csv", "one,third\n"),
+                writeFile("last.csv", "1,fourth\n"));
+        assertThat(output.text()).contains("2 loaded, 0 skipped, 2 failed");
+        assertThat(queryItems()).containsExactly("1|second");
+    }
+
+    @Test
     void loadsNoRowAgainAfterFileIsCompressedRenamedExtendedOrEdited() throws IOException {
         String rows = "1,a\n2,b\n";
         loadFiles(writeFile("items.csv", rows));

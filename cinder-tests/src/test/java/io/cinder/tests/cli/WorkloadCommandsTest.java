@@ -1,19 +1,19 @@
 package io.cinder.tests.cli;
 
-import org.junit.jupiter.api.extension.ExtendWith;
-import java.util.stream.Gatherers;
-import io.cinder.tests.harness.TestCluster;
-import java.util.stream.Stream;
-import io.cinder.tests.harness.SharedCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cinder.tests.harness.CommandOutput;
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.cluster.ClusterOptions;
 import io.cinder.tools.support.JsonText;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /// Short runs of the commands that start their own cluster.
@@ -63,10 +63,20 @@ class WorkloadCommandsTest {
     void twoClientsOfKeyedChangesGetTheAnswersOfTheirModels(TestCluster cluster) {
         String database = cluster.createDatabase();
         assertThat(Stream.of(0, 1)
-                        .gather(Gatherers.mapConcurrent(2, index -> CommandOutput.runCinder(
-                                "bench", "keys", "--dir=" + cluster.getLocalCluster().getDirectory(), "--database=" + database,
-                                "--client-count=2", "--client-index=" + index, "--keys=2000", "--rate=4000", "--batch-rows=100",
-                                "--duration=2s", "--no-settle"))))
+                        .gather(Gatherers.mapConcurrent(
+                                2,
+                                index -> CommandOutput.runCinder(
+                                        "bench",
+                                        "keys",
+                                        "--dir=" + cluster.getLocalCluster().getDirectory(),
+                                        "--database=" + database,
+                                        "--client-count=2",
+                                        "--client-index=" + index,
+                                        "--keys=2000",
+                                        "--rate=4000",
+                                        "--batch-rows=100",
+                                        "--duration=2s",
+                                        "--no-settle"))))
                 .allSatisfy(output -> {
                     assertThat(output.exitCode()).as(output.text()).isZero();
                     assertThat(output.text()).contains("\"wrongAnswerCount\":0");

@@ -1,0 +1,304 @@
+package io.cinder.tests.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.Waits;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@ExtendWith(SharedCluster.class)
+class KeyTableTest {
+    private static final String STOCK =
+            "CREATE TABLE stock (id BIGINT, name VARCHAR(8) NOT NULL, units INT NOT NULL) PRIMARY KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 2";
+    private static final String SEQUENCED_STOCK =
+            "CREATE TABLE stock (id BIGINT, changed INT, units INT NOT NULL) UNIQUE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 2 PROPERTIES ('function_column.sequence_col' = 'changed')";
+
+    private final TestCluster cluster;
+    private String database = "";
+    private int labelCount;
+
+    KeyTableTest(TestCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @Test
+    void describesTheKeyAndHidesTheOtherColumns() {
+        database = cluster.createDatabase(
+                SEQUENCED_STOCK, "ALTER TABLE stock ADD COLUMN note STRING", "CREATE TABLE copy LIKE stock");
+        String definition = (String) cluster.getClient()
+                .executeQuery(database, "SHOW CREATE TABLE stock")
+                .rows()
+                .getFirst()
+                .get(1);
+        assertThat(definition)
+                .contains("UNIQUE KEY (`id`)", "'function_column.sequence_col' = 'changed'")
+                .doesNotContain("__cinder");
+        assertThat(cluster.queryRows(cluster.createDatabase(definition), "SHOW CREATE TABLE stock"))
+                .containsExactly("stock|" + definition);
+        assertThat(
+                        query(
+                                "SELECT column_name, column_key FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'copy' ORDER BY ordinal_position"))
+                .containsExactly("id|PRI", "changed|", "units|", "note|");
+        assertThat(query("SHOW INDEX FROM stock")).singleElement().asString().startsWith("stock|0|PRIMARY|1|id");
+        assertThat(cluster.sendRequest(0, RawRequest.ofGet("/api/%s/stock/_schema".formatted(database)))
+                        .body())
+                .contains("UNIQUE_KEYS")
+                .doesNotContain("__cinder");
+        execute("INSERT INTO stock VALUES (1, 1, 5, 'a')");
+        assertThat(query("SELECT * FROM stock")).containsExactly("1|1|5|a");
+        assertRefused("SELECT __cinder_position FROM stock", "__cinder_position");
+        assertRefused("INSERT INTO stock (id, changed, __cinder_delete_flag) VALUES (1, 2, 1)", "Unknown column");
+        assertRefused("ALTER TABLE stock DROP COLUMN __cinder_position", "Unknown column");
+        assertRefused("ALTER TABLE stock ADD COLUMN __cinder_position BIGINT", "reserved");
+        assertRefused("ALTER TABLE stock RENAME COLUMN note TO __op", "reserved");
+        assertRefused("ALTER TABLE stock DROP COLUMN changed", "sequence column");
+        assertRefused(
+                "CREATE MATERIALIZED VIEW totals AS SELECT note, SUM(units) FROM stock GROUP BY note",
+                "UNIQUE KEY table");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+        PRIMARY KEY (id) DISTRIBUTED BY HASH (name) | must include column 'name'
+        PRIMARY KEY (id) PARTITION BY date_trunc('day', day) | must include column 'day'
+        PRIMARY KEY (id) DISTRIBUTED BY RANDOM | DISTRIBUTED BY HASH
+        PRIMARY KEY (ratio) | use DECIMAL
+        PRIMARY KEY (id) UNIQUE KEY (id) | both
+        UNIQUE KEY (id) PROPERTIES ('shared_tablets' = 'true') | shared_tablets
+        UNIQUE KEY (id) PROPERTIES ('function_column.sequence_col' = 'name') | must be an integer
+        UNIQUE KEY (id) PROPERTIES ('function_column.sequence_col' = 'id') | part of the key
+        UNIQUE KEY (id) PROPERTIES ('function_column.sequence_type' = 'int') | sequence_type
+        DUPLICATE KEY (id) PROPERTIES ('function_column.sequence_col' = 'day') | requires PRIMARY KEY
+        """)
+    void refusesInvalidDefinitions(String clauses, String expectedMessage) {
+        database = cluster.createDatabase();
+        assertRefused("CREATE TABLE invalid (id INT, name STRING, day DATE, ratio DOUBLE) " + clauses, expectedMessage);
+    }
+
+    /// Each load replaces the row of key 1, and deletes that of key 2.
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+        format=json | {"id":1,"name":"b","units":7,"__op":0} {"id":2,"__op":1}
+        format=json | {"id":1,"name":"b","units":7} {"id":2,"__DORIS_DELETE_SIGN__":"1"}
+        format=json | {"id":1,"name":"b","units":7,"__op":"u","__deleted":"false"} {"id":2,"__op":"d","__deleted":"true"}
+        format=json | {"id":2,"name":"x","units":1} {"id":1,"__deleted":true} {"id":2,"__deleted":true} {"id":1,"name":"b","units":7}
+        format=json;jsonpaths=["$.k","$.n","$.u","$.o"];columns=id,name,units,__op | {"k":1,"n":"b","u":7,"o":0} {"k":2,"o":1}
+        hidden_columns=__DORIS_DELETE_SIGN__ | 1,b,7,0 2,,,1
+        columns=id,name,units,__op | 1,b,7,upsert 2,,,delete
+        columns=id,name,units,__op;where=id < 3 | 1,b,7,0 2,,,1 3,,,1
+        columns=id,name,units,kind,__op = kind = 'D' | 1,b,7,U 2,,,D
+        columns=id,name,units,kind;merge_type=MERGE;delete=kind = 'D' | 1,b,7,U 2,,,D
+        merge_type=merge;delete=units < 0 | 1,b,7 2,a,-1
+        format=csv_with_names | id,name,units,__op 1,b,7,0 2,,,1
+        """)
+    void appliesEachFormOfDeletion(String options, String lines) {
+        database = cluster.createDatabase(STOCK, "INSERT INTO stock VALUES (1, 'a', 1), (2, 'a', 2), (3, 'a', 3)");
+        push(options, lines).requireSuccess("The push");
+        assertThat(query("SELECT * FROM stock ORDER BY id")).containsExactly("1|b|7", "3|a|3");
+    }
+
+    @Test
+    void deletesByKeyAlone() {
+        database = cluster.createDatabase(
+                STOCK, "INSERT INTO stock VALUES (1, 'a', 1), (2, 'a', 2), (3, 'a', 3), (4, 'a', 4), (5, 'a', 5)");
+        push("columns=id;merge_type=DELETE", "1").requireSuccess("The push");
+        push("columns=id,__op='delete'", "2").requireSuccess("The push");
+        execute("INSERT INTO stock (id, __DORIS_DELETE_SIGN__) VALUES (3, 1)");
+        execute("INSERT INTO stock (id, __op) SELECT id, 1 FROM stock WHERE units = 4");
+        assertThat(query("SELECT id FROM stock")).containsExactly("5");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+        format=json | {"id":1,"changed":1} | NOT NULL
+        format=json | {"id":1,"changed":1,"__op":"t"} | the flag must be
+        format=json | {"id":1,"changed":1,"units":1,"_change_type":"update_preimage"} | the flag must be
+        format=json;json_root=$.after | {"op":"d","after":null} | envelope=debezium
+        columns=id,units | 1,1 | sequence column 'changed'
+        merge_condition=units | 1,1,1 | the sequence column 'changed'
+        merge_type=MERGE | 1,1,1 | require each other
+        merge_type=MERGE;delete=absent = 1 | 1,1,1 | Option delete
+        hidden_columns=__DORIS_SEQUENCE_COL__ | 1,1,1,1 | hidden_columns
+        partial_update=true | 1,1,1 | partial_update
+        partial_columns=true | 1,1,1 | partial_columns
+        """)
+    void refusesInvalidChanges(String options, String lines, String expectedMessage) {
+        database = cluster.createDatabase(SEQUENCED_STOCK);
+        RawResponse response = push(options, lines);
+        assertThat(response.hasSucceeded()).isFalse();
+        assertThat(response.body()).contains(expectedMessage);
+    }
+
+    @Test
+    void rejectsLongKeysAndRefusesChangesWithoutAKey() {
+        database = cluster.createDatabase("CREATE TABLE stock (id STRING) PRIMARY KEY (id)");
+        push("", "k".repeat(1024)).requireSuccess("The push");
+        assertThat(push("", "k".repeat(1025)).body()).contains("maxKeyBytes=1024");
+        database = cluster.createDatabase("CREATE TABLE stock (id INT)");
+        assertThat(push("merge_type=DELETE", "1").body()).contains("requires a PRIMARY KEY");
+    }
+
+    @Test
+    void keepsTheHighestSequenceValue() {
+        database = cluster.createDatabase(SEQUENCED_STOCK);
+        push("merge_condition=changed;columns=id,changed,units,__op", "1,5,50,0 1,4,40,0 2,5,,1 3,,1,0 ,1,1,0")
+                .requireSuccess("The push");
+        push("function_column.sequence_col=changed", "1,3,30 2,4,40 3,-9,2 ,1,2")
+                .requireSuccess("The push");
+        assertThat(query("SELECT * FROM stock ORDER BY id")).containsExactly("null|1|2", "1|5|50", "3|-9|2");
+    }
+
+    @Test
+    void detectsALabelThatIsReusedForADeletion() {
+        database = cluster.createDatabase(STOCK);
+        RawRequest push = RawRequest.ofPush(database, "stock", "first", UTF_8.encode("1,a,1"));
+        cluster.sendRequest(0, push).requireSuccess("The push");
+        assertThat(cluster.sendRequest(0, push.withHeader("merge_type", "DELETE"))
+                        .body())
+                .contains("LABEL_CONFLICT");
+    }
+
+    @Test
+    void keepsTheInputOrderAcrossChunksAndSplits() throws IOException {
+        database = cluster.createDatabase(STOCK);
+        int rowCount = 1_000_000;
+        push("", formatRows(0, rowCount)).requireSuccess("The push");
+        assertLastRowsWin(rowCount);
+
+        // The first file is small, so only the order of a key table keeps it ahead of the splits of the second.
+        Path directory = Files.createDirectory(
+                cluster.getLocalCluster().getImportDirectory().resolve(database));
+        Files.writeString(directory.resolve("a.csv"), formatRows(0, 100));
+        Files.writeString(directory.resolve("b.csv"), formatRows(100, 50_000));
+        execute(
+                "LOAD LABEL files (DATA INFILE ('file://%s/*.csv') INTO TABLE stock) PROPERTIES ('split_size' = '100000')"
+                        .formatted(directory));
+        waitForLoad("files");
+        assertLastRowsWin(50_000);
+
+        Files.writeString(directory.resolve("changes.txt"), "1,a,-1\n2,a,0\n");
+        execute("LOAD LABEL changes (MERGE DATA INFILE ('file://%s/changes.txt') INTO TABLE stock DELETE ON units < 0)"
+                .formatted(directory));
+        waitForLoad("changes");
+        assertThat(query("SELECT id, units FROM stock WHERE id IN (1, 2)")).containsExactly("2|0");
+    }
+
+    @Test
+    void keepsTheOrderOfTheWritesOfATransaction() throws SQLException {
+        database = cluster.createDatabase(STOCK);
+        try (Connection connection = JdbcDriver.MYSQL.connect(cluster, database);
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            statement.execute("INSERT INTO stock VALUES (9, 'a', 0), (2, 'a', 1), (1, 'a', 1)");
+            statement.execute("INSERT INTO stock (id, __op) VALUES (2, 1)");
+            statement.execute("INSERT INTO stock VALUES (1, 'b', 2)");
+            connection.commit();
+        }
+        sendStep("POST", "begin", "");
+        sendStep("PUT", "load", "8\ta\t0\n9\ta\t1\n");
+        sendStep("PUT", "load", "9\tb\t2\n");
+        sendStep("POST", "commit", "");
+        assertThat(query("SELECT * FROM stock ORDER BY id")).containsExactly("1|b|2", "8|a|0", "9|b|2");
+    }
+
+    @Test
+    void changesColumnsWithoutRewritingRows() {
+        database = cluster.createDatabase(
+                "CREATE TABLE stock (id INT, changed SMALLINT, price DECIMAL(4,2) NOT NULL, seen DATETIME(0)) PRIMARY KEY (id) PROPERTIES ('function_column.sequence_col' = 'changed')",
+                "INSERT INTO stock VALUES (1, 1, 1.5, '2027-01-08 10:00:00'), (2, 1, 2.5, NULL)");
+        assertThat(query("SELECT SUM(price), MAX(id) FROM stock")).containsExactly("4.00|2");
+        execute(
+                "ALTER TABLE stock MODIFY COLUMN id BIGINT, MODIFY COLUMN changed BIGINT, MODIFY COLUMN price DECIMAL(18,2) NULL, MODIFY COLUMN seen DATETIME(3)");
+        execute("ALTER TABLE stock RENAME COLUMN changed revision, RENAME COLUMN id TO sku");
+        push("", "2,5000000000,, 6000000000,1,1234567.89,2027-01-08T10:00:00.125")
+                .requireSuccess("The push");
+        assertThat(query("SELECT sku, revision, price, MICROSECOND(seen) FROM stock ORDER BY sku"))
+                .containsExactly("1|1|1.50|0", "2|5000000000|null|null", "6000000000|1|1234567.89|125000");
+        assertThat(query("SELECT revision FROM stock WHERE sku = 1")).containsExactly("1");
+        assertRefused("ALTER TABLE stock MODIFY COLUMN sku INT", "from BIGINT to INT");
+        assertRefused("ALTER TABLE stock MODIFY COLUMN price DECIMAL(18,2) NOT NULL", "NOT NULL");
+        assertRefused("ALTER TABLE stock RENAME COLUMN sku TO price", "already exists");
+    }
+
+    @Test
+    void createsAKeyTableFromAQuery() {
+        database = cluster.createDatabase("CREATE TABLE stock PRIMARY KEY (id) AS SELECT 1 AS id, 5 AS units");
+        execute("INSERT INTO stock SELECT id, units + 1 FROM stock");
+        assertThat(query("SELECT * FROM stock")).containsExactly("1|6");
+        execute("INSERT OVERWRITE TABLE stock VALUES (2, 1), (2, 2)");
+        assertThat(query("SELECT * FROM stock")).containsExactly("2|2");
+    }
+
+    private static String formatRows(int start, int end) {
+        return IntStream.range(start, end)
+                .mapToObj(row -> row % 100 + ",a," + row + "\n")
+                .collect(Collectors.joining());
+    }
+
+    private void assertLastRowsWin(int rowCount) {
+        assertThat(query("SELECT COUNT(*), MIN(units), MAX(units) FROM stock"))
+                .containsExactly("100|%d|%d".formatted(rowCount - 100, rowCount - 1));
+    }
+
+    private void waitForLoad(String label) {
+        Waits.waitUntil(
+                "the load has finished",
+                TestCluster.TIMEOUT,
+                () -> query("SHOW LOAD WHERE Label = '%s'".formatted(label))
+                        .getFirst()
+                        .contains("FINISHED"));
+    }
+
+    private void sendStep(String method, String step, String body) {
+        var request = new RawRequest(
+                method,
+                "/api/transaction/" + step,
+                Map.of("db", database, "table", "stock", "label", "steps"),
+                UTF_8.encode(body));
+        assertThat(cluster.sendRequest(0, request).parseJson().path("Status").asText())
+                .isEqualTo("OK");
+    }
+
+    /// @param options `name=value` items between semicolons
+    /// @param lines separated by spaces
+    private RawResponse push(String options, String lines) {
+        RawRequest request =
+                RawRequest.ofPush(database, "stock", "push-" + labelCount++, UTF_8.encode(lines.replace(' ', '\n')));
+        for (String option : Splitter.on(';').omitEmptyStrings().split(options)) {
+            List<String> parts = Splitter.on('=').limit(2).splitToList(option);
+            request = request.withHeader(parts.getFirst(), parts.getLast());
+        }
+        return cluster.sendRequest(0, request);
+    }
+
+    private void execute(String sql) {
+        cluster.getClient().executeStatement(database, sql);
+    }
+
+    private List<String> query(String sql) {
+        return cluster.queryRows(database, sql);
+    }
+
+    private void assertRefused(String sql, String expectedMessage) {
+        assertThatThrownBy(() -> execute(sql)).hasMessageContaining(expectedMessage);
+    }
+}
