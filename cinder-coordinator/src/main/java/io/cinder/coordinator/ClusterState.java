@@ -184,7 +184,7 @@ record ClusterState(
         keyHistory.registerHandlers(handlers);
         var rewrites =
                 new RewriteCommands(store, tablets, allocator, transactions, committer, removals, backupJobs, feed);
-        rewrites.registerHandlers(handlers, config.tabletRemovalDelay());
+        rewrites.registerHandlers(handlers);
         new RemovalCommands(store, catalog, labels, transactions, history, recycleBin, removals, keyHistory)
                 .registerHandlers(handlers, committer);
         new PurgeCommands(

@@ -1,5 +1,7 @@
 package io.cinder.coordinator;
 
+import io.cinder.coordinator.rewrite.DiscardPlanner;
+
 import io.cinder.coordinator.balance.Rebalancer;
 import io.cinder.coordinator.balance.StopCheck;
 import io.cinder.coordinator.consensus.ReplicatedLog;
@@ -175,7 +177,8 @@ final class LeaderTerm {
                 new StripePlanner(state.nodes(), usage, config.targetTabletBytes()),
                 new RewritePlanner(
                         context, config, state.rewrites(), state.catalog(), state.nodes(), heartbeats, usage),
-                new MoveSupervisor(
+                new DiscardPlanner(context, log, state.rewrites(), config.tabletRemovalDelay()),
+new MoveSupervisor(
                         state.nodes(),
                         state.tablets(),
                         state.transactions(),

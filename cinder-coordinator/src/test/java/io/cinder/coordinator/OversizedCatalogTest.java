@@ -51,7 +51,12 @@ class OversizedCatalogTest {
         }
 
         @Override
-        public void transferLeadership(Address successor) {}
+    public long getIndexOnAllMembers() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public void transferLeadership(Address successor) {}
 
         @Override
         public Optional<Address> findLeaderAddress() {

@@ -142,7 +142,7 @@ public sealed interface HistoryEvent {
     record CorrectedRead(Interval interval, long snapshot, boolean isEarlier, Map<Long, Digest> batches)
             implements HistoryEvent {}
 
-    /// A query of the client that alters, drops and recovers tables, after `lastStatement`.
+    /// A query of a client that knows the rows of its tables, after `lastStatement`.
     record CatalogRead(Interval interval, String lastStatement, List<Long> expectedIds, List<Long> ids)
             implements HistoryEvent {}
 

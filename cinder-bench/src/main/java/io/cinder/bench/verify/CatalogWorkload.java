@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 /// One client that repeats a script of copies, overwrites, swaps, drops and recoveries, each time with new tables, and
 /// reads the result of each step.
 record CatalogWorkload(VerifyContext context) implements Workload {
-    private static final int MAX_IDLE_MILLIS = 300;
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
-
     /// `#` stands for a prefix that is unique to the run of the script, and `@` for a higher replica count.
     ///
     /// @param isRepeatable whether a retry, or a late copy of the statement, has no further effect
@@ -61,51 +58,17 @@ record CatalogWorkload(VerifyContext context) implements Workload {
     }
 
     private void runScript(String prefix, RandomGenerator random) {
-        int replicaCount =
+        var statements = new CheckedStatements(context, random);
+int replicaCount =
                 Math.min(ReadWorkload.REPLICA_COUNT + 1, context.getNodes().size());
         for (Step step : SCRIPT) {
             String sql = step.sql().replace("#", prefix).replace("@", String.valueOf(replicaCount));
-            if (!executeStatement(sql, step.isRepeatable(), random)) {
+            if (!statements.executeStatement(sql, step.isRepeatable())) {
                 return;
             }
             if (step.table() != null) {
-                readTable(step.table().replace("#", prefix), sql, step.expectedIds(), random);
+                statements.readIds("SELECT id FROM %s ORDER BY id".formatted(step.table().replace("#", prefix)), sql, step.expectedIds());
             }
         }
-    }
-
-    /// Returns false if the statement is refused, or its outcome stays unknown.
-    private boolean executeStatement(String sql, boolean isRepeatable, RandomGenerator random) {
-        RawResponse response;
-        long startNanos = System.nanoTime();
-        do {
-            context.sleepBetweenRequests(random.nextInt(MAX_IDLE_MILLIS));
-            response = sendRequest(RawRequest.ofSql(VerifyBatch.DATABASE, sql), random);
-        } while (response.allowsRetry() && isRepeatable && context.isRunning());
-        if (!response.hasSucceeded() && !response.allowsRetry()) {
-            String description = sql + " failed: " + response.body();
-            context.recordEvent(startNanos, interval -> new HistoryEvent.Stall(interval, description));
-        }
-        return response.hasSucceeded();
-    }
-
-    private void readTable(String table, String lastStatement, List<Long> expectedIds, RandomGenerator random) {
-        long startNanos = System.nanoTime();
-        RawResponse response = sendRequest(
-                RawRequest.ofSql(VerifyBatch.DATABASE, "SELECT id FROM %s ORDER BY id".formatted(table))
-                        .withReplica(random.nextInt(ReadWorkload.REPLICA_COUNT)),
-                random);
-        if (response.hasSucceeded()) {
-            List<Long> ids = Streams.stream(response.parseJson().path("rows"))
-                    .map(row -> row.get(0).asLong())
-                    .toList();
-            context.recordEvent(
-                    startNanos, interval -> new HistoryEvent.CatalogRead(interval, lastStatement, expectedIds, ids));
-        }
-    }
-
-    private RawResponse sendRequest(RawRequest request, RandomGenerator random) {
-        List<NodeEndpoint> nodes = context.getClientNodes();
-        return nodes.get(random.nextInt(nodes.size())).httpClient().sendRequest(request, TIMEOUT);
     }
 }

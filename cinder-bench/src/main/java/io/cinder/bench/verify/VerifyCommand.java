@@ -1,5 +1,7 @@
 package io.cinder.bench.verify;
 
+import java.util.Map;
+
 import static io.cinder.tools.support.UsageException.checkUsage;
 
 import io.cinder.bench.history.Findings;
@@ -91,6 +93,9 @@ public final class VerifyCommand extends BaseCommand {
                 Math.min(clusterOptions.nodeCount, clusterOptions.coordinatorCount) >= ReadWorkload.REPLICA_COUNT,
                 "--nodes and --coordinators must be at least %s to tolerate a fault",
                 ReadWorkload.REPLICA_COUNT);
+        // A run then has rewrites into several buckets, whose sources are deleted before it ends.
+        Map.of("rewrite-delay-seconds", "1", "removal-delay-seconds", "30", "target-tablet-bytes", "1000000")
+                .forEach(clusterOptions.coordinatorSettings::putIfAbsent);
         getOutput().printf("Starting a temporary cluster; --seed %d%n", seed);
         try (var temporary = TemporaryCluster.start(clusterOptions)) {
             Path path = Objects.requireNonNullElse(

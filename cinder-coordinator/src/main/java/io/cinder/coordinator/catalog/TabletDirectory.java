@@ -75,6 +75,8 @@ public final class TabletDirectory {
     private final Map<PartitionId, BucketSetState> setsWithUndiscardedRanges = new TreeMap<>();
     private final Multiset<TableId> droppedPartitionCounts = HashMultiset.create();
 
+    private int bucketTabletCount;
+
     public TabletDirectory(StateStore store, CatalogState catalog, TabletVersions versions) {
         this.store = store;
         this.catalog = catalog;
@@ -135,6 +137,11 @@ public final class TabletDirectory {
     /// Returns a number that the IDs of all later partitions exceed.
     public long getLastPartitionId() {
         return partitionIds.getLastId();
+    }
+
+    /// Returns the number of tablets in all bucket sets.
+    public int getBucketTabletCount() {
+        return bucketTabletCount;
     }
 
     public int getReplicaCount() {
@@ -207,6 +214,7 @@ public final class TabletDirectory {
         PartitionState owner = findTablet(stored.ownerTabletId()).orElseThrow().getPartition();
         var set = new BucketSetState(owner, partition, stored);
         owner.addBucketSet(set);
+bucketTabletCount += set.getTablets().size();
         partition.getTablets().forEach(this::indexTablet);
         indexRanges(set, 0, 0);
         return set;
@@ -340,6 +348,7 @@ public final class TabletDirectory {
             storedPartitions.deleteValue(id.value());
             storedBucketSets.deleteValue(id.value());
             setsWithUndiscardedRanges.remove(id);
+bucketTabletCount -= set.getTablets().size();
         }
         for (TabletState tablet : partition.listAllTablets()) {
             holderListeners.forEach(listener -> listener.beforeHoldersChange(tablet, null));

@@ -253,6 +253,10 @@ final class MembershipService {
         }
     }
 
+    long getIndexOnAllMembers() {
+        return describeMembers().stream().mapToLong(CoordinatorStatus::logIndex).min().orElse(0);
+    }
+
     private List<CoordinatorStatus> describeMembers() {
         return streamMembers().map(this::describeMember).toList();
     }

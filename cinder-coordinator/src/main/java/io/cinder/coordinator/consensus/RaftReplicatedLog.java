@@ -76,6 +76,11 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
+    public long getIndexOnAllMembers() {
+        return isLeader() ? lifecycle.getMembership().getIndexOnAllMembers() : 0;
+    }
+
+    @Override
     public void transferLeadership(@Nullable Address successor) {
         if (isLeader()) {
             var _ = lifecycle

@@ -16,6 +16,9 @@ public interface ReplicatedLog {
     /// applied every entry committed before the call. Fails with `NOT_LEADER`.
     CompletableFuture<Void> confirmLeadership();
 
+    /// Returns the last entry that every member, voter or not, is known to hold, or 0 unless this member leads.
+    long getIndexOnAllMembers();
+
     /// If this member leads, tries to make the voter at `successor` the leader, or any voter if that is null.
     void transferLeadership(@Nullable Address successor);
 

@@ -132,7 +132,8 @@ public final class PartitionAllocator {
         }
     }
 
-    /// Returns whether `owner` can get a bucket set. Half of the cluster's replicas remain for the partitions of loads.
+    /// Returns whether `owner` can get a bucket set. The sets of all partitions take at most a fifth of the
+    /// cluster's replicas, which leaves room for the 520,000 load tablets of the design target.
     public boolean canAddBucketSet(PartitionState owner, int bucketCount) {
         int replicaCount = owner.getTable().getDescriptor().definition().replicaCount();
         int tabletCount = owner.getBucketSets().stream()
@@ -140,7 +141,8 @@ public final class PartitionAllocator {
                 .sum();
         return nodes.getNodes().size() >= replicaCount
                 && tabletCount + bucketCount <= Stripes.MAX_TABLET_COUNT
-                && tablets.getReplicaCount() + bucketCount * replicaCount <= MAX_REPLICA_COUNT / 2;
+                && (tablets.getBucketTabletCount() + bucketCount) * replicaCount <= MAX_REPLICA_COUNT / 5
+ && tablets.getReplicaCount() + bucketCount * replicaCount <= MAX_REPLICA_COUNT;
     }
 
     /// Requires [#canAddBucketSet].

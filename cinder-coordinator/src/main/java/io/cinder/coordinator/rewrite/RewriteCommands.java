@@ -45,9 +45,6 @@ public record RewriteCommands(
         RowRemovals removals,
         BackupJobs backups,
         PublishFeed feed) {
-    /// Keeps a pass within a few milliseconds.
-    private static final int MAX_DISCARDED_RANGES_PER_PASS = 256;
-
     /// Adds a set to the partition of `ownerTabletId`, if that still has `setCount` sets.
     @TypeId(1453)
     record AddBucketSet(TabletId ownerTabletId, int setCount, int bucketCount, boolean repeatsLastSet)
@@ -57,13 +54,13 @@ public record RewriteCommands(
     @TypeId(1454)
     record DiscardRanges(TabletId firstTargetId, int rangeCount) implements Command<Empty> {}
 
-    public void registerHandlers(HandlerRegistry handlers, Duration removalDelay) {
+    public void registerHandlers(HandlerRegistry handlers) {
         handlers.addCommand(CommitRewrite.class, this::commitRewrite);
         handlers.addInternalCommand(AddBucketSet.class, this::addBucketSet);
         handlers.addInternalCommand(
                 DiscardRanges.class,
                 command -> findSet(command.firstTargetId()).ifPresent(set -> discardRanges(set, command.rangeCount())));
-        handlers.addLeaderTask(_ -> nowMillis -> planDiscards(nowMillis - removalDelay.toMillis()));
+        
     }
 
     /// Returns whether rows of the table that are read from `logIndex` on may be committed to a bucket set.
@@ -127,28 +124,6 @@ public record RewriteCommands(
                 && manifests.stream()
                         .allMatch(part -> part.baseVersion() == range.baseVersion()
                                 && part.restoredVersion() == range.getEndVersion());
-    }
-
-    private List<Command<?>> planDiscards(long maxLogTimeMillis) {
-        List<Command<?>> commands = new ArrayList<>();
-        int remainingCount = MAX_DISCARDED_RANGES_PER_PASS;
-        for (BucketSetState set :
-                Iterables.limit(tablets.getSetsWithUndiscardedRanges(), TabletDirectory.MAX_TABLETS_PER_TASK)) {
-            long backupIndex =
-                    backups.getOldestSnapshotIndex(set.getOwner().getTable().getId());
-            int count = (int) set
-                    .getRanges()
-                    .subList(set.getDiscardedCount(), set.getRanges().size())
-                    .stream()
-                    .limit(remainingCount)
-                    .takeWhile(range -> range.logTimeMillis() <= maxLogTimeMillis && range.logIndex() < backupIndex)
-                    .count();
-            if (count > 0) {
-                commands.add(new DiscardRanges(set.getTablets().getFirst().getId(), set.getDiscardedCount() + count));
-                remainingCount -= count;
-            }
-        }
-        return commands;
     }
 
     private void discardRanges(BucketSetState set, int rangeCount) {

@@ -44,6 +44,9 @@ final class RewriteJob {
     /// Beyond this multiple of the mean, the sets of a bucket would fill its nodes.
     private static final int MAX_COLOCATED_SKEW = 2;
 
+    /// Each request has the definition of the table and the placement of the set.
+    private static final int MAX_STARTS_PER_PASS = 64;
+
     /// A load tablet, of which the versions from `firstVersion` through `lastVersion` remain to be planned.
     private record Source(TabletState tablet, long firstVersion, long lastVersion, long sizeBytes) {}
 
@@ -185,7 +188,7 @@ final class RewriteJob {
         long plannedBytes = chain.stream().mapToLong(RewriteTask::getSizeBytes).sum();
         long freeTabletBytes = context.config().targetTabletBytes() - getMaxTabletBytes(set);
         // Written tasks need no node, so the chain goes on while its first task is repeated.
-        int maxLength = 2 * context.nodes().getNodes().size();
+        int maxLength = Math.min(2 * context.nodes().getNodes().size(), chain.size() + MAX_STARTS_PER_PASS);
         Set<TabletState> chainedTablets =
                 chain.stream().map(RewriteTask::getSource).collect(Collectors.toSet());
         for (ListIterator<Source> iterator = sources.listIterator(); iterator.hasNext() && chain.size() < maxLength; ) {

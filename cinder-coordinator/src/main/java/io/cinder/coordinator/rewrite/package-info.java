@@ -6,7 +6,7 @@
 /// 3. Each of these tasks commits by itself. Segments contain their versions, so the leader fixes the order of the
 ///    commits when it plans the tasks. Only the commit check in [RewriteCommands] is needed for correctness, and a new
 ///    leader plans again.
-/// 4. Once no query or backup can still have an earlier snapshot, the load tablet discards the range.
+/// 4. Later, [DiscardPlanner] lets the load tablet delete its rows of the range.
 @NullMarked
 package io.cinder.coordinator.rewrite;
 

@@ -36,7 +36,7 @@ import java.util.function.Function;
 final class EmptyNode {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
     static final long CAPACITY_BYTES = 30_000_000_000_000L;
-    private static final long TABLET_BYTES = 1_500_000_000;
+    static final long TABLET_BYTES = 1_500_000_000;
     private static final int SIZES_PER_HEARTBEAT = 128;
 
     final SimulatedProcess process;
@@ -48,7 +48,8 @@ final class EmptyNode {
 
     private final LargeCluster cluster;
     private final Queue<TabletId> unreportedTabletIds = new ArrayDeque<>();
-    private ClusterIdentity identity;
+    private final Map<TabletId, Long> changedSizes = new LinkedHashMap<>();
+private ClusterIdentity identity;
     private List<Heartbeat.ReplicaGap> gaps = List.of();
     private long sequenceNumber;
     private int taskSlotCount;
@@ -82,6 +83,10 @@ final class EmptyNode {
     /// Reads the node's assignments, and reports their sizes with its next heartbeats.
     void reportSizes() {
         unreportedTabletIds.addAll(readTabletIds());
+    }
+
+    void reportSize(TabletId tabletId, long sizeBytes) {
+        changedSizes.put(tabletId, sizeBytes);
     }
 
     /// Reports that all replicas have lost their versions, or that none has.
@@ -172,6 +177,8 @@ final class EmptyNode {
         while (sizes.size() < SIZES_PER_HEARTBEAT && !unreportedTabletIds.isEmpty()) {
             sizes.add(new Heartbeat.ReplicaSize(unreportedTabletIds.remove(), TABLET_BYTES));
         }
+        changedSizes.forEach((tabletId, sizeBytes) -> sizes.add(new Heartbeat.ReplicaSize(tabletId, sizeBytes)));
+        changedSizes.clear();
         var heartbeat = new Heartbeat(
                 incarnation,
                 ++sequenceNumber,

@@ -39,7 +39,7 @@ final class LargeCluster {
     static final String DATABASE = "retail";
 
     /// The defaults, except for a shorter wait before a rebuild and before the removal of replaced replicas.
-    private static final CoordinatorConfig CONFIG = shortenDelays(CoordinatorConfig.DEFAULT);
+    
 
     final Simulation simulation = new Simulation(1);
     final List<EmptyNode> nodes = new ArrayList<>();
@@ -50,6 +50,10 @@ final class LargeCluster {
     private long requestCount;
 
     LargeCluster(TaskMeter meter, Function<Disk, KeyValueStore> storeFactory) {
+        this(meter, storeFactory, /* rewriteDelay= */ Duration.ZERO);
+    }
+
+    LargeCluster(TaskMeter meter, Function<Disk, KeyValueStore> storeFactory, Duration rewriteDelay) {
         simulation.setTaskRunner((processName, task) -> {
             if (processName.equals(coordinatorProcess.getName())) {
                 meter.runTask(task);
@@ -62,8 +66,7 @@ final class LargeCluster {
                 environment.withDisk(environment.disk(), new UnmeteredWorkers(environment.workers(), meter)),
                 coordinatorProcess.getRpc(),
                 storeFactory.apply(environment.disk()),
-                CONFIG,
-                coordinatorProcess.getName(),
+                shortenDelays(CoordinatorConfig.DEFAULT, rewriteDelay), coordinatorProcess.getName(),
                 new PrometheusRegistry());
         stateMachine = coordinator.getStateMachine();
         coordinator.start(new SoleLog());
@@ -112,7 +115,7 @@ final class LargeCluster {
         return lastIndex;
     }
 
-    private static CoordinatorConfig shortenDelays(CoordinatorConfig defaults) {
+    private static CoordinatorConfig shortenDelays(CoordinatorConfig defaults, Duration rewriteDelay) {
         return new CoordinatorConfig(
                 defaults.taskInterval(),
                 defaults.nodeTimeout(),
@@ -121,7 +124,7 @@ final class LargeCluster {
                 Duration.ofSeconds(20),
                 defaults.historyRetention(),
                 Duration.ofSeconds(60),
-                defaults.rewriteDelay(),
+                rewriteDelay,
                 defaults.publishFeedBytes(),
                 defaults.assignmentPageSize(),
                 defaults.targetTabletBytes(),
@@ -167,7 +170,12 @@ final class LargeCluster {
         }
 
         @Override
-        public void transferLeadership(Address successor) {
+    public long getIndexOnAllMembers() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public void transferLeadership(Address successor) {
             throw new AssertionError("The leader has given up its term");
         }
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /// No task may keep the leader from its heartbeats, whatever the size of the cluster or of a job.
 class LeaderWorkTest {
     @ParameterizedTest
-    @ValueSource(classes = {LeaderWorkScenario.class, FileLoadWorkScenario.class})
+    @ValueSource(classes = {LeaderWorkScenario.class, FileLoadWorkScenario.class, RewriteWorkScenario.class})
     void boundsTheStepsAndAllocationsOfEveryTask(Class<?> scenarioClass) throws Exception {
         var scenario = (Callable<?>) new StepCountingLoader()
                 .loadClass(scenarioClass.getName())
