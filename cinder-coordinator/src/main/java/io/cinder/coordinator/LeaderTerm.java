@@ -1,7 +1,5 @@
 package io.cinder.coordinator;
 
-import io.cinder.coordinator.rewrite.DiscardPlanner;
-
 import io.cinder.coordinator.balance.Rebalancer;
 import io.cinder.coordinator.balance.StopCheck;
 import io.cinder.coordinator.consensus.ReplicatedLog;
@@ -30,6 +28,7 @@ import io.cinder.coordinator.replication.MoveSupervisor;
 import io.cinder.coordinator.replication.NodeEvacuator;
 import io.cinder.coordinator.replication.PreparedPartRepairer;
 import io.cinder.coordinator.replication.StripePlanner;
+import io.cinder.coordinator.rewrite.DiscardPlanner;
 import io.cinder.coordinator.rewrite.RewritePlanner;
 import io.cinder.coordinator.routine.TaskAssigner;
 import io.cinder.coordinator.store.KeyValueStore;
@@ -178,7 +177,7 @@ final class LeaderTerm {
                 new RewritePlanner(
                         context, config, state.rewrites(), state.catalog(), state.nodes(), heartbeats, usage),
                 new DiscardPlanner(context, log, state.rewrites(), config.tabletRemovalDelay()),
-new MoveSupervisor(
+                new MoveSupervisor(
                         state.nodes(),
                         state.tablets(),
                         state.transactions(),

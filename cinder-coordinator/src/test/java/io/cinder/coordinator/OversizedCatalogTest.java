@@ -51,12 +51,12 @@ class OversizedCatalogTest {
         }
 
         @Override
-    public long getIndexOnAllMembers() {
-        return Long.MAX_VALUE;
-    }
+        public long getIndexOnAllMembers() {
+            return Long.MAX_VALUE;
+        }
 
-    @Override
-    public void transferLeadership(Address successor) {}
+        @Override
+        public void transferLeadership(Address successor) {}
 
         @Override
         public Optional<Address> findLeaderAddress() {

@@ -177,12 +177,12 @@ final class ScriptedGroup {
         }
 
         @Override
-    public long getIndexOnAllMembers() {
-        return Long.MAX_VALUE;
-    }
+        public long getIndexOnAllMembers() {
+            return Long.MAX_VALUE;
+        }
 
-    @Override
-    public void transferLeadership(Address successor) {
+        @Override
+        public void transferLeadership(Address successor) {
             requestedTransferCount++;
             if (successor != null) {
                 electLeader(getAddresses().indexOf(successor));

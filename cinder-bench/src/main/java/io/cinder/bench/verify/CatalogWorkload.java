@@ -1,11 +1,6 @@
 package io.cinder.bench.verify;
 
-import com.google.common.collect.Streams;
-import io.cinder.bench.history.HistoryEvent;
-import io.cinder.tools.support.RawRequest;
-import io.cinder.tools.support.RawResponse;
 import io.cinder.tools.support.TaskGroup;
-import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -59,7 +54,7 @@ record CatalogWorkload(VerifyContext context) implements Workload {
 
     private void runScript(String prefix, RandomGenerator random) {
         var statements = new CheckedStatements(context, random);
-int replicaCount =
+        int replicaCount =
                 Math.min(ReadWorkload.REPLICA_COUNT + 1, context.getNodes().size());
         for (Step step : SCRIPT) {
             String sql = step.sql().replace("#", prefix).replace("@", String.valueOf(replicaCount));
@@ -67,7 +62,10 @@ int replicaCount =
                 return;
             }
             if (step.table() != null) {
-                statements.readIds("SELECT id FROM %s ORDER BY id".formatted(step.table().replace("#", prefix)), sql, step.expectedIds());
+                statements.readIds(
+                        "SELECT id FROM %s ORDER BY id".formatted(step.table().replace("#", prefix)),
+                        sql,
+                        step.expectedIds());
             }
         }
     }

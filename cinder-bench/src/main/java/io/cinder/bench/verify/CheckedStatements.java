@@ -1,10 +1,10 @@
 package io.cinder.bench.verify;
 
-import io.cinder.tools.support.RawRequest;
 import com.google.common.collect.Streams;
-import java.time.Duration;
 import io.cinder.bench.history.HistoryEvent;
+import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -36,8 +36,7 @@ record CheckedStatements(VerifyContext context, RandomGenerator random) {
     void readIds(String query, String lastStatement, List<Long> expectedIds) {
         long startNanos = System.nanoTime();
         RawResponse response = sendRequest(
-                RawRequest.ofSql(VerifyBatch.DATABASE, query)
-                        .withReplica(random.nextInt(ReadWorkload.REPLICA_COUNT)));
+                RawRequest.ofSql(VerifyBatch.DATABASE, query).withReplica(random.nextInt(ReadWorkload.REPLICA_COUNT)));
         if (response.hasSucceeded()) {
             List<Long> ids = Streams.stream(response.parseJson().path("rows"))
                     .map(row -> row.get(0).asLong())

@@ -1,12 +1,13 @@
 package io.cinder.bench.verify;
 
-import java.util.SplittableRandom;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import io.cinder.tools.support.TaskGroup;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /// One client that loads and reverts in bursts, between which the table is rewritten by bucket, and that checks both
 /// lookups by the hash key and full scans. Each load has one row of every store.
@@ -18,7 +19,8 @@ record RewriteWorkload(VerifyContext context) implements Workload {
     public void startClients(TaskGroup clients, SplittableRandom random) {
         var statements = new CheckedStatements(context, random);
         clients.startTask(() -> {
-            String sql = "CREATE TABLE IF NOT EXISTS rewritten (id BIGINT NOT NULL, store INT, filler VARCHAR(64)) DISTRIBUTED BY HASH(store) BUCKETS 4";
+            String sql =
+                    "CREATE TABLE IF NOT EXISTS rewritten (id BIGINT NOT NULL, store INT, filler VARCHAR(64)) DISTRIBUTED BY HASH(store) BUCKETS 4";
             List<Long> ids = new ArrayList<>();
             for (long id = 0; context.isRunning() && statements.executeStatement(sql, /* isRepeatable= */ true); id++) {
                 for (int count = id % 3 == 0 ? READS_PER_PAUSE : 1; count > 0 && context.isRunning(); count--) {
@@ -37,8 +39,10 @@ record RewriteWorkload(VerifyContext context) implements Workload {
         }
         ids.add(id);
         return IntStream.range(0, STORE_COUNT)
-                .mapToObj(store -> "(%d, %d, '%s')".formatted(id, store, new UUID(random.nextLong(), random.nextLong())))
-                .collect(Collectors.joining(", ", "INSERT INTO rewritten WITH LABEL rewritten_%d VALUES ".formatted(id), ""));
+                .mapToObj(
+                        store -> "(%d, %d, '%s')".formatted(id, store, new UUID(random.nextLong(), random.nextLong())))
+                .collect(Collectors.joining(
+                        ", ", "INSERT INTO rewritten WITH LABEL rewritten_%d VALUES ".formatted(id), ""));
     }
 
     private static String createQuery(RandomGenerator random) {

@@ -96,7 +96,7 @@ public record Verifier(
                 workloads.add(new CatalogWorkload(context));
                 workloads.add(new ViewWorkload(context));
                 workloads.add(keys);
-workloads.add(new RewriteWorkload(context));
+                workloads.add(new RewriteWorkload(context));
             }
             cluster.localCluster()
                     .ifPresent(local -> workloads.add(1, new FileLoadWorkload(context, local.getImportDirectory())));

@@ -1,7 +1,5 @@
 package io.cinder.bench.verify;
 
-import java.util.Map;
-
 import static io.cinder.tools.support.UsageException.checkUsage;
 
 import io.cinder.bench.history.Findings;
@@ -21,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;

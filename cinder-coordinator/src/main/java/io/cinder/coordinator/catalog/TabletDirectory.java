@@ -214,7 +214,7 @@ public final class TabletDirectory {
         PartitionState owner = findTablet(stored.ownerTabletId()).orElseThrow().getPartition();
         var set = new BucketSetState(owner, partition, stored);
         owner.addBucketSet(set);
-bucketTabletCount += set.getTablets().size();
+        bucketTabletCount += set.getTablets().size();
         partition.getTablets().forEach(this::indexTablet);
         indexRanges(set, 0, 0);
         return set;
@@ -348,7 +348,7 @@ bucketTabletCount += set.getTablets().size();
             storedPartitions.deleteValue(id.value());
             storedBucketSets.deleteValue(id.value());
             setsWithUndiscardedRanges.remove(id);
-bucketTabletCount -= set.getTablets().size();
+            bucketTabletCount -= set.getTablets().size();
         }
         for (TabletState tablet : partition.listAllTablets()) {
             holderListeners.forEach(listener -> listener.beforeHoldersChange(tablet, null));

@@ -254,7 +254,10 @@ final class MembershipService {
     }
 
     long getIndexOnAllMembers() {
-        return describeMembers().stream().mapToLong(CoordinatorStatus::logIndex).min().orElse(0);
+        return describeMembers().stream()
+                .mapToLong(CoordinatorStatus::logIndex)
+                .min()
+                .orElse(0);
     }
 
     private List<CoordinatorStatus> describeMembers() {

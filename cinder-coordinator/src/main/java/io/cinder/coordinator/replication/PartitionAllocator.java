@@ -142,7 +142,7 @@ public final class PartitionAllocator {
         return nodes.getNodes().size() >= replicaCount
                 && tabletCount + bucketCount <= Stripes.MAX_TABLET_COUNT
                 && (tablets.getBucketTabletCount() + bucketCount) * replicaCount <= MAX_REPLICA_COUNT / 5
- && tablets.getReplicaCount() + bucketCount * replicaCount <= MAX_REPLICA_COUNT;
+                && tablets.getReplicaCount() + bucketCount * replicaCount <= MAX_REPLICA_COUNT;
     }
 
     /// Requires [#canAddBucketSet].

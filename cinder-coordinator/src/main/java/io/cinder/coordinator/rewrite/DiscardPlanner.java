@@ -1,18 +1,18 @@
 package io.cinder.coordinator.rewrite;
 
-import io.cinder.coordinator.machine.LeaderContext;
-import io.cinder.coordinator.catalog.BucketSetState;
-import io.cinder.core.runtime.Futures;
-import io.cinder.coordinator.catalog.TabletDirectory;
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import io.cinder.coordinator.machine.LeaderTask;
 import com.google.common.collect.Iterables;
-import java.util.ArrayList;
-import io.cinder.protocol.correction.AppendBarrier;
-import io.cinder.protocol.coordinator.Command;
+import io.cinder.coordinator.catalog.BucketSetState;
+import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.consensus.ReplicatedLog;
+import io.cinder.coordinator.machine.LeaderContext;
+import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.core.runtime.Futures;
+import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.correction.AppendBarrier;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Lets load tablets delete their rewritten rows once nothing can need them. Confined to the event loop.
 ///
@@ -53,17 +53,25 @@ public final class DiscardPlanner implements LeaderTask {
         int remainingCount = MAX_RANGES_PER_PASS;
         for (BucketSetState set :
                 Iterables.limit(state.tablets().getSetsWithUndiscardedRanges(), TabletDirectory.MAX_TABLETS_PER_TASK)) {
-            long backupIndex = state.backups().getOldestSnapshotIndex(set.getOwner().getTable().getId());
-            List<BucketSetState.CommittedRange> due = set.getRanges().subList(set.getDiscardedCount(), set.getRanges().size()).stream()
-                    .limit(remainingCount)
-                    .takeWhile(range -> range.logTimeMillis() + delayMillis <= logTimeMillis && range.logIndex() < backupIndex)
-                    .toList();
-            int count = (int) due.stream().filter(range -> range.logIndex() <= knownIndex).count();
+            long backupIndex = state.backups()
+                    .getOldestSnapshotIndex(set.getOwner().getTable().getId());
+            List<BucketSetState.CommittedRange> due =
+                    set
+                            .getRanges()
+                            .subList(set.getDiscardedCount(), set.getRanges().size())
+                            .stream()
+                            .limit(remainingCount)
+                            .takeWhile(range -> range.logTimeMillis() + delayMillis <= logTimeMillis
+                                    && range.logIndex() < backupIndex)
+                            .toList();
+            int count = (int)
+                    due.stream().filter(range -> range.logIndex() <= knownIndex).count();
             if (count < due.size()) {
                 appendBarrier();
             }
             if (count > 0) {
-                commands.add(new RewriteCommands.DiscardRanges(set.getTablets().getFirst().getId(), set.getDiscardedCount() + count));
+                commands.add(new RewriteCommands.DiscardRanges(
+                        set.getTablets().getFirst().getId(), set.getDiscardedCount() + count));
                 remainingCount -= count;
             }
         }

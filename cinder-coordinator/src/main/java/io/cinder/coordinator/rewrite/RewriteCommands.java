@@ -1,6 +1,5 @@
 package io.cinder.coordinator.rewrite;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.coordinator.backup.BackupJobs;
 import io.cinder.coordinator.catalog.BucketSetState;
@@ -30,8 +29,6 @@ import io.cinder.protocol.rewrite.Rewrite;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.TabletManifest;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -60,7 +57,6 @@ public record RewriteCommands(
         handlers.addInternalCommand(
                 DiscardRanges.class,
                 command -> findSet(command.firstTargetId()).ifPresent(set -> discardRanges(set, command.rangeCount())));
-        
     }
 
     /// Returns whether rows of the table that are read from `logIndex` on may be committed to a bucket set.

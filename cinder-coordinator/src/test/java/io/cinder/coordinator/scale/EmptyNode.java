@@ -49,7 +49,7 @@ final class EmptyNode {
     private final LargeCluster cluster;
     private final Queue<TabletId> unreportedTabletIds = new ArrayDeque<>();
     private final Map<TabletId, Long> changedSizes = new LinkedHashMap<>();
-private ClusterIdentity identity;
+    private ClusterIdentity identity;
     private List<Heartbeat.ReplicaGap> gaps = List.of();
     private long sequenceNumber;
     private int taskSlotCount;

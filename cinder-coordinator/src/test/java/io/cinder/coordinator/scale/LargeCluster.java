@@ -39,7 +39,6 @@ final class LargeCluster {
     static final String DATABASE = "retail";
 
     /// The defaults, except for a shorter wait before a rebuild and before the removal of replaced replicas.
-    
 
     final Simulation simulation = new Simulation(1);
     final List<EmptyNode> nodes = new ArrayList<>();
@@ -66,7 +65,8 @@ final class LargeCluster {
                 environment.withDisk(environment.disk(), new UnmeteredWorkers(environment.workers(), meter)),
                 coordinatorProcess.getRpc(),
                 storeFactory.apply(environment.disk()),
-                shortenDelays(CoordinatorConfig.DEFAULT, rewriteDelay), coordinatorProcess.getName(),
+                shortenDelays(CoordinatorConfig.DEFAULT, rewriteDelay),
+                coordinatorProcess.getName(),
                 new PrometheusRegistry());
         stateMachine = coordinator.getStateMachine();
         coordinator.start(new SoleLog());
@@ -170,12 +170,12 @@ final class LargeCluster {
         }
 
         @Override
-    public long getIndexOnAllMembers() {
-        return Long.MAX_VALUE;
-    }
+        public long getIndexOnAllMembers() {
+            return Long.MAX_VALUE;
+        }
 
-    @Override
-    public void transferLeadership(Address successor) {
+        @Override
+        public void transferLeadership(Address successor) {
             throw new AssertionError("The leader has given up its term");
         }
 

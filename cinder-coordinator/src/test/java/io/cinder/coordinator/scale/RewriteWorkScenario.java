@@ -1,40 +1,41 @@
 package io.cinder.coordinator.scale;
 
-import io.cinder.protocol.transaction.LoadCounters;
-import io.cinder.protocol.metadata.RewrittenRange;
-import io.cinder.protocol.metadata.CachingMetadataClient;
-import io.cinder.protocol.rewrite.StartRewrite;
-import io.cinder.core.id.NodeId;
-import io.cinder.protocol.transaction.BeginTransaction;
-import io.cinder.core.id.Fingerprint;
-import io.cinder.protocol.metadata.StoredVersions;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.HashMultiset;
-import java.time.Duration;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import io.cinder.coordinator.store.InMemoryStore;
-import io.cinder.protocol.rewrite.PollRewrite;
-import io.cinder.protocol.transaction.CommitTransaction;
-import java.util.BitSet;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
+import io.cinder.core.id.Fingerprint;
+import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.metadata.BucketSet;
+import io.cinder.protocol.metadata.CachingMetadataClient;
+import io.cinder.protocol.metadata.PartitionSnapshot;
+import io.cinder.protocol.metadata.RewrittenRange;
+import io.cinder.protocol.metadata.StoredVersions;
+import io.cinder.protocol.metadata.Stripes;
+import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.protocol.rewrite.CommitRewrite;
+import io.cinder.protocol.rewrite.PollRewrite;
+import io.cinder.protocol.rewrite.StartRewrite;
 import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.transaction.BeginTransaction;
+import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.transaction.TabletManifest;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.cinder.core.runtime.Scheduler;
-import io.cinder.protocol.transaction.TabletManifest;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Maps;
-import io.cinder.protocol.metadata.PartitionSnapshot;
-import io.cinder.protocol.metadata.TabletDescriptor;
-import io.cinder.core.id.TransactionId;
-import java.util.HashMap;
-import io.cinder.protocol.rewrite.CommitRewrite;
-import io.cinder.protocol.metadata.Stripes;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 
 /// Rewrites the largest possible partition on 240 nodes, through a change of leader, and returns the
 /// tasks that exceeded the limits of the [TaskMeter].
@@ -75,13 +76,16 @@ public final class RewriteWorkScenario implements Callable<List<String>> {
 
         PartitionSnapshot day = sales.readSnapshot().partitions().firstEntry().getValue();
         List<BucketSet> sets = day.descriptor().bucketSets();
-        assertThat(StoredVersions.locateSnapshot(day.descriptor(), day.tabletVersions()).countTabletsPerKey())
+        assertThat(StoredVersions.locateSnapshot(day.descriptor(), day.tabletVersions())
+                        .countTabletsPerKey())
                 .isEqualTo(sets.size())
                 .isLessThanOrEqualTo(4);
         assertThat(sets).allMatch(set -> set.tablets().size() == LargeCluster.NODE_COUNT);
         assertThat(startCount).isLessThan(commitCount + 2 * LargeCluster.NODE_COUNT);
         // Creating a partition of so many buckets at once exceeds the limits, whereas a real one grows by stripes.
-        return meter.listViolations().stream().filter(violation -> !violation.startsWith("start:")).toList();
+        return meter.listViolations().stream()
+                .filter(violation -> !violation.startsWith("start:"))
+                .toList();
     }
 
     private void serveRewrites(EmptyNode node) {
@@ -90,7 +94,13 @@ public final class RewriteWorkScenario implements Callable<List<String>> {
         node.process.getRpc().registerHandler(StartRewrite.class, start -> {
             startCount++;
             var begin = new BeginTransaction(
-                    node.incarnation, startCount, start.table().id(), null, "", Duration.ofMinutes(10), LoadSource.REWRITE);
+                    node.incarnation,
+                    startCount,
+                    start.table().id(),
+                    null,
+                    "",
+                    Duration.ofMinutes(10),
+                    LoadSource.REWRITE);
             return node.client.call(begin, LargeCluster.TIMEOUT).thenApply(outcome -> {
                 TransactionId id = ((BeginTransaction.Started) outcome).transactionId();
                 tasks.put(start.taskId(), new Task(start, id, Futures.completeAfter(scheduler, TASK_DURATION)));
@@ -99,7 +109,8 @@ public final class RewriteWorkScenario implements Callable<List<String>> {
         });
         node.process.getRpc().registerHandler(PollRewrite.class, poll -> {
             Task task = tasks.get(poll.taskId());
-            var response = new PollRewrite.Response(scheduler.getNanoTime(), task.written().isDone());
+            var response = new PollRewrite.Response(
+                    scheduler.getNanoTime(), task.written().isDone());
             return poll.mayCommit() && response.isWritten()
                     ? commitTask(node, task).thenApply(_ -> response)
                     : CompletableFuture.completedFuture(response);
@@ -119,15 +130,20 @@ public final class RewriteWorkScenario implements Callable<List<String>> {
                 Fingerprint.NONE,
                 LoadCounters.ZERO,
                 Lists.transform(targets, tablet -> new TabletManifest(tablet.id(), 1, 1)),
-                Lists.transform(cluster.nodes, holder -> new CommitTransaction.Acknowledgement(holder.incarnation, allTablets)));
-        var command = new CommitRewrite(task.request().rewrite(), commit.withMergedVersions(range.baseVersion(), range.getEndVersion()));
+                Lists.transform(
+                        cluster.nodes,
+                        holder -> new CommitTransaction.Acknowledgement(holder.incarnation, allTablets)));
+        var command = new CommitRewrite(
+                task.request().rewrite(), commit.withMergedVersions(range.baseVersion(), range.getEndVersion()));
         return node.client.call(command, LargeCluster.TIMEOUT).thenAccept(response -> {
             if (response instanceof CommitTransaction.Committed) {
                 commitCount++;
                 for (TabletDescriptor tablet : targets) {
                     commitCounts.add(tablet.id());
                     nodes.get(tablet.replicaNodeIds().getFirst())
-                            .reportSize(tablet.id(), commitCounts.count(tablet.id()) * EmptyNode.TABLET_BYTES / targets.size());
+                            .reportSize(
+                                    tablet.id(),
+                                    commitCounts.count(tablet.id()) * EmptyNode.TABLET_BYTES / targets.size());
                 }
             }
         });

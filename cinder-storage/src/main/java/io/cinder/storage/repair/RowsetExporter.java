@@ -97,6 +97,10 @@ final class RowsetExporter {
                 .filter(selection ->
                         !SegmentSelection.readVersions(List.of(selection)).isEmpty())
                 .toList();
+        // A restored or rewritten segment lists only the versions of its rows.
+        if (inputs.isEmpty()) {
+            return false;
+        }
         // The output is copied once.
         long memoryBytes = 2 * remainingBytes
                 + inputs.stream()
