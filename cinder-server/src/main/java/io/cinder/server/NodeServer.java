@@ -36,6 +36,7 @@ import io.cinder.server.http.HttpServer;
 import io.cinder.server.http.Router;
 import io.cinder.server.insert.CreateTableAsExecutor;
 import io.cinder.server.insert.InsertExecutor;
+import io.cinder.server.insert.KeyDeleter;
 import io.cinder.server.mysql.MysqlServer;
 import io.cinder.server.push.DerivedLabelRoutes;
 import io.cinder.server.push.DiscoveryRoutes;
@@ -242,7 +243,9 @@ public final class NodeServer {
         statements.registerFamily(NodeStatement::parseStatement, new NodeExecutor());
         statements.registerFamily(UserParser::parseStatement, new UserExecutor(process.authenticator));
         statements.registerFamily(InsertParser::parseStatement, inserts);
-        statements.registerFamily(CorrectionStatement::parseStatement, new CorrectionExecutor(queries, pushes, node));
+        statements.registerFamily(
+                CorrectionStatement::parseStatement,
+                new CorrectionExecutor(queries, pushes, new KeyDeleter(queries, inserts, pushes), node));
         statements.registerFamily(BackupStatement::parseStatement, new BackupExecutor(fileSources, cipher));
         var history = new LoadHistory(node, process.authenticator);
         statements.registerFamily(ShowTransactionStatement::parseStatement, history);

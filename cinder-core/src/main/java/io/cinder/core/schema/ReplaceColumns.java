@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 /// @param sequenceColumnId a visible column outside the key, of [PhysicalType#LONG]; null if the table has none
 /// @param deleteFlagColumnId a hidden `BOOLEAN NOT NULL`, which is true for a tombstone. The values of a tombstone
 ///     outside its key and sequence are valid for their columns, and have no meaning.
-/// @param positionColumnId a hidden `BIGINT NOT NULL`, which is not negative and increases with the input order of one
-///     load. It need not be consecutive.
+/// @param positionColumnId a hidden `BIGINT NOT NULL`, which increases with the input order of one load, from 0
+///     and with gaps. The tombstones of a `DELETE` instead have `-V`, for the tablet version V that the statement has
+///     read. They rank just above the rows of V, so a load that commits while the statement runs wins.
 public record ReplaceColumns(@Nullable Integer sequenceColumnId, int deleteFlagColumnId, int positionColumnId) {
     public static final String DELETE_FLAG_NAME = "__cinder_delete_flag";
     public static final String POSITION_NAME = "__cinder_position";

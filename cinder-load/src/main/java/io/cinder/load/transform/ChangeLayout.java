@@ -51,11 +51,16 @@ final class ChangeLayout {
     private final List<Column> flagColumns = new ArrayList<>();
     private final boolean deletesAllRows;
 
+    /// Whether the rows are the tombstones of a `DELETE`, whose last field is their position.
+    private final boolean hasPositions;
+
     /// Throws if `options` do not fit the table.
     ChangeLayout(TableSchema schema, InputOptions options, List<Column> extraColumns) {
         this.schema = schema;
         visibleColumns = schema.getVisibleColumns();
-        deletesAllRows = options.changes().mergeType() == ChangeOptions.MergeType.DELETE;
+        hasPositions =
+                options.format() == InputFormat.BATCHES && options.fieldNames().contains(ReplaceColumns.POSITION_NAME);
+        deletesAllRows = hasPositions || options.changes().mergeType() == ChangeOptions.MergeType.DELETE;
         Set<String> assignedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         options.assignments().forEach(text -> assignedNames.add(new TokenCursor(text).parseIdentifier()));
         checkSequence(options, assignedNames, extraColumns);
@@ -112,6 +117,9 @@ final class ChangeLayout {
                     column.defaultValue()));
         }
         columns.addAll(flagColumns);
+        if (hasPositions) {
+            columns.add(new Column(0, ReplaceColumns.POSITION_NAME, DataType.BIGINT, false));
+        }
         return new TableSchema(schema.version(), columns, List.of(), List.of(), 1, null);
     }
 
@@ -153,8 +161,8 @@ final class ChangeLayout {
         return flags;
     }
 
-    /// Returns the stored rows, whose positions are still undefined. A tombstone keeps only its key and its sequence,
-    /// because it outlasts a purge.
+    /// Returns the stored rows, whose positions are 0 unless the input has them. A tombstone keeps only its key and its
+    /// sequence, because it outlasts a purge.
     ColumnBatch createTableRows(ColumnBatch inputRows, LongVector flags) {
         int rowCount = inputRows.getRowCount();
         int[] tombstoneRows = IntStream.range(0, rowCount)
@@ -162,12 +170,13 @@ final class ChangeLayout {
                 .toArray();
         int[] allRows = Vectors.createRange(0, tombstoneRows.length == 0 ? 0 : rowCount);
         ReplaceColumns hidden = schema.getReplaceColumns();
+        ColumnVector positions =
+                hasPositions ? inputRows.getVectors().getLast() : new LongVector(DataType.BIGINT, rowCount);
         List<ColumnVector> vectors = new ArrayList<>();
         int inputIndex = 0;
         for (Column column : schema.columns()) {
             if (hidden.isHidden(column.id())) {
-                vectors.add(
-                        column.id() == hidden.deleteFlagColumnId() ? flags : new LongVector(column.type(), rowCount));
+                vectors.add(column.id() == hidden.deleteFlagColumnId() ? flags : positions);
                 continue;
             }
             ColumnVector values = inputRows.getVector(inputIndex++);

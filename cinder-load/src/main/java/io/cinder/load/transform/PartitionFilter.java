@@ -1,16 +1,11 @@
 package io.cinder.load.transform;
 
 import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.schema.PartitionUnit;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.TableSchema;
-import io.cinder.core.schema.Values;
 import io.cinder.format.value.InvalidValueException;
 import io.cinder.sql.statement.PartitionNames;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /// Restricts a load to the partitions that its `partitions` option names.
 record PartitionFilter(TableSchema schema, Set<Long> partitionKeys) {
@@ -19,22 +14,12 @@ record PartitionFilter(TableSchema schema, Set<Long> partitionKeys) {
         Partitioning partitioning = schema.partitioning();
         long partitionKey = partitioning == null
                 ? Partitioning.DEFAULT_PARTITION_KEY
-                : computeKey(
-                        partitioning.unit(),
-                        tableRows
-                                .getVector(schema.getColumnIndex(partitioning.columnId()))
-                                .getObject(row));
+                : partitioning.computeKey(tableRows
+                        .getVector(schema.getColumnIndex(partitioning.columnId()))
+                        .getObject(row));
         if (!partitionKeys.contains(partitionKey)) {
             throw new InvalidValueException("the row belongs to partition %s, which the partitions option does not name"
                     .formatted(PartitionNames.formatName(partitioning, partitionKey)));
         }
-    }
-
-    private static long computeKey(PartitionUnit unit, @Nullable Object value) {
-        if (value == null) {
-            return Partitioning.DEFAULT_PARTITION_KEY;
-        }
-        return Values.encodeDateTime(
-                unit.getPeriodStart(value instanceof LocalDate date ? date.atStartOfDay() : (LocalDateTime) value));
     }
 }

@@ -98,7 +98,8 @@ public record DeleteRows(
         if (table.getSchema().isKeyTable()) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
-                    "DELETE is not supported on key table '%s'; load its keys as deletions".formatted(table.getName()));
+                    "A stored DELETE condition is not supported on key table '%s'; run the statement again"
+                            .formatted(table.getName()));
         }
     }
 

@@ -2,6 +2,7 @@ package io.cinder.server.correction;
 
 import io.cinder.load.push.PushService;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.server.insert.KeyDeleter;
 import io.cinder.server.sql.QueryExecutor;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementExecutor;
@@ -10,7 +11,7 @@ import io.cinder.sql.statement.CorrectionStatement;
 import java.util.function.Supplier;
 
 /// Runs [CorrectionStatement]s. Like `TRUNCATE`, they need ADMIN on the table, so a gateway cannot remove rows.
-public record CorrectionExecutor(QueryExecutor queries, PushService pushes, NodeContext node)
+public record CorrectionExecutor(QueryExecutor queries, PushService pushes, KeyDeleter keyDeleter, NodeContext node)
         implements StatementExecutor<CorrectionStatement> {
     @Override
     public StatementResult executeStatement(CorrectionStatement statement, StatementContext context) {
@@ -26,8 +27,11 @@ public record CorrectionExecutor(QueryExecutor queries, PushService pushes, Node
                         () -> new LoadReverter(revert.databaseName(), revert.tableName(), context)
                                 .revertMatches(revert));
             case CorrectionStatement.Delete delete ->
-                new RowDeleter(queries, context)
-                        .deleteRows(delete, node.environment().wallClock().instant(), pushes);
+                keyDeleter
+                        .deleteKeys(delete, context)
+                        .orElseGet(() -> new RowDeleter(queries, context)
+                                .deleteRows(
+                                        delete, node.environment().wallClock().instant(), pushes));
             case CorrectionStatement.Purge purge ->
                 runImmediately(context, () -> new TablePurger(node, context).purgeTable(purge.table()));
         };

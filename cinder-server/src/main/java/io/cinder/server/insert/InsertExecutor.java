@@ -11,6 +11,7 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.KeyTableRules;
+import io.cinder.core.schema.ReplaceColumns;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
@@ -56,6 +57,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +69,7 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
 
     /// @param rowError that of a value which the fragments would store with other digits
     /// @param fingerprint null for that of the fragments
-    private record Body(
+    record Body(
             InputOptions options,
             Iterator<ByteBuffer> fragments,
             @Nullable CinderException rowError,
@@ -226,7 +228,7 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
                 context);
     }
 
-    private StatementResult pushBody(
+    StatementResult pushBody(
             String databaseName,
             String tableName,
             @Nullable TableId tableId,
@@ -252,7 +254,10 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
             // It removes rows even if it affects none.
             context.getSession().getTransaction().recordImmediateChange();
         }
-        return describeReport(label, report);
+        return describeReport(
+                body.options().fieldNames().contains(ReplaceColumns.POSITION_NAME) ? "DELETE" : "INSERT",
+                label,
+                report);
     }
 
     private static Label createLabel() {
@@ -305,18 +310,28 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
     /// Reads the first batch, so that most errors precede the transaction, and a slow aggregate is no stalled upload.
     private static Body openQuery(QueryResult result, List<Column> columns) {
         checkValueCount(result.getColumns().size(), columns.size());
+        return openBatches(result, Lists.transform(columns, Column::name), UnaryOperator.identity(), null);
+    }
+
+    /// @param mapper returns a batch with a vector for each of `fieldNames`
+    static Body openBatches(
+            QueryResult result,
+            List<String> fieldNames,
+            UnaryOperator<ColumnBatch> mapper,
+            @Nullable Fingerprint fingerprint) {
         Iterator<ColumnBatch> batches = Stream.iterate(
                         Optional.ofNullable(result.readBatch()),
                         Optional::isPresent,
                         _ -> Optional.ofNullable(result.readBatch()))
                 .map(Optional::orElseThrow)
+                .map(mapper)
                 .iterator();
         return new Body(
-                InputOptions.ofBatches(columns.stream().map(Column::name).toList()),
+                InputOptions.ofBatches(List.copyOf(fieldNames)),
                 Iterators.concat(Iterators.transform(
                         batches, batch -> BatchFrame.encodeFrames(batch, StatementPush.FRAGMENT_BYTES))),
                 null,
-                null);
+                fingerprint);
     }
 
     /// Release 0.1.0 gave a select list the types that it has in a query, and the fingerprint covers them.
@@ -368,14 +383,14 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
         }
     }
 
-    private static StatementResult describeReport(Label label, PushReport report) {
+    private static StatementResult describeReport(String verb, Label label, PushReport report) {
         return switch (report.outcome()) {
             case PushOutcome.Duplicate(CommittedLoad original) -> StatementResult.ofDuplicate(label, original);
             case PushOutcome.Failed(CinderException error) ->
                 throw new CinderException(
                         error.getCode(),
-                        "INSERT with label '%s': %s"
-                                .formatted(label, error.getMessage().replaceFirst("^line ", "row ")),
+                        "%s with label '%s': %s"
+                                .formatted(verb, label, error.getMessage().replaceFirst("^line ", "row ")),
                         error);
             case PushOutcome.Pending _ ->
                 new StatementResult.Done(report.counters().loadedRowCount(), SqlTransaction.PENDING_MESSAGE);

@@ -2,6 +2,7 @@ package io.cinder.storage.key;
 
 /// Orders the rows of one key: by sequence, with NULL lowest, then by version, then by position in the load. Mutable,
 /// so that no row allocates.
+
 final class RowRank {
     private boolean hasSequence;
     private long sequence;
@@ -23,12 +24,23 @@ final class RowRank {
         return version;
     }
 
+    /// The tombstone of a `DELETE` follows the rows of the version that its statement has read; see [ReplaceColumns].
+    private long getRankedVersion() {
+        return position < 0 ? Math.min(-position, version) : version;
+    }
+
     static int compareRanks(RowRank left, RowRank right) {
         if (left.hasSequence != right.hasSequence) {
             return Boolean.compare(left.hasSequence, right.hasSequence);
         }
         if (left.sequence != right.sequence) {
             return Long.compare(left.sequence, right.sequence);
+        }
+        if (left.getRankedVersion() != right.getRankedVersion()) {
+            return Long.compare(left.getRankedVersion(), right.getRankedVersion());
+        }
+        if (left.position < 0 != right.position < 0) {
+            return left.position < 0 ? 1 : -1;
         }
         return left.version != right.version
                 ? Long.compare(left.version, right.version)

@@ -27,9 +27,14 @@ public final class BucketFunction {
     public static long computeHash(List<DataType> types, List<? extends @Nullable Object> values) {
         ColumnBatch row = ColumnBatch.create(types, 1);
         row.addRow(values);
-        long[] hashes = new long[1];
-        row.getVectors().forEach(vector -> absorbColumn(vector, 1, hashes));
-        return hashes[0];
+        return computeHashes(row.getVectors(), 1)[0];
+    }
+
+    /// Returns the hash of each row, given the vectors of the hash columns.
+    public static long[] computeHashes(List<ColumnVector> vectors, int rowCount) {
+        long[] hashes = new long[rowCount];
+        vectors.forEach(vector -> absorbColumn(vector, rowCount, hashes));
+        return hashes;
     }
 
     /// Maps `hash` to a number below `count`, such as its bucket.

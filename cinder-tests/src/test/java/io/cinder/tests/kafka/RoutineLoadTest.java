@@ -32,6 +32,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutineLoadTest extends RoutineLoadTestBase {
     @Test
+    void appliesChangesByKeyThroughAColumnChange() throws Exception {
+        try (TopicFixture topic = createTopic(2)) {
+            topic.executeStatement("DROP TABLE events");
+            topic.executeStatement(
+                    "CREATE TABLE events (id INT, changed INT) PRIMARY KEY (id) PROPERTIES ('function_column.sequence_col' = 'changed')");
+            topic.sendValues(0, List.of("1,5,put", "1,5,drop", "2,5,drop", "2,5,put", "3,9,put", "4,1,put"));
+            topic.sendValues(1, List.of("3,8,drop", "4,2,drop"));
+            topic.createJob(
+                    "WITH MERGE COLUMNS (id, changed, kind), DELETE ON kind = 'drop', ORDER BY changed",
+                    TopicFixture.FROM_BEGINNING);
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(2, 3);
+
+            topic.executeStatement("ALTER TABLE events MODIFY COLUMN changed BIGINT");
+            topic.sendValues(0, List.of("1,5000000000,put"));
+            Waits.waitUntil(
+                    "the key has returned",
+                    TestCluster.TIMEOUT,
+                    () -> topic.readIdsWhenCaughtUp().contains(1));
+        }
+    }
+
+    @Test
     void mapsFiltersAndStartsAtATime() throws Exception {
         try (var topic = createTopic(2);
                 KafkaProducer<String, String> producer = topic.createProducer(Map.of())) {

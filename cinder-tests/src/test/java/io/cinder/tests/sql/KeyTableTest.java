@@ -9,21 +9,27 @@ import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.TaskGroup;
 import io.cinder.tools.support.Waits;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 class KeyTableTest {
@@ -212,6 +218,8 @@ class KeyTableTest {
             statement.execute("INSERT INTO stock (id, __op) VALUES (2, 1)");
             statement.execute("INSERT INTO stock VALUES (1, 'b', 2)");
             connection.commit();
+            assertThatThrownBy(() -> statement.execute("DELETE FROM stock WHERE id = 1"))
+                    .hasMessageContaining("autocommit");
         }
         sendStep("POST", "begin", "");
         sendStep("PUT", "load", "8\ta\t0\n9\ta\t1\n");
@@ -237,6 +245,103 @@ class KeyTableTest {
         assertRefused("ALTER TABLE stock MODIFY COLUMN sku INT", "from BIGINT to INT");
         assertRefused("ALTER TABLE stock MODIFY COLUMN price DECIMAL(18,2) NOT NULL", "NOT NULL");
         assertRefused("ALTER TABLE stock RENAME COLUMN sku TO price", "already exists");
+    }
+
+    @Test
+    void deletesByConditionOnce() {
+        database = cluster.createDatabase(
+                "CREATE TABLE stock (name STRING, day DATE, changed INT, units INT) UNIQUE KEY (name, day) PARTITION BY date_trunc('month', day) DISTRIBUTED BY HASH (name) BUCKETS 3 PROPERTIES ('function_column.sequence_col' = 'changed')",
+                "INSERT INTO stock VALUES ('a', '2027-01-08', 5, 0), ('a', '2027-02-08', 5, 1), (NULL, NULL, NULL, 0), ('b', '2027-01-09', 1, 0)",
+                "INSERT INTO stock VALUES ('b', '2027-01-09', 2, 2), ('c', '2027-02-01', 7, 0)");
+        String delete = "DELETE FROM stock WITH LABEL empty WHERE units IN (SELECT MIN(units) FROM stock)";
+        assertThat(cluster.sendRequest(0, RawRequest.ofSql(database, delete))
+                        .parseJson()
+                        .path("affectedRows")
+                        .asInt())
+                .isEqualTo(3);
+        assertThat(cluster.getClient().executeStatement(database, delete).message())
+                .contains("Label Already Exists");
+        assertRefused("DELETE FROM stock WITH LABEL empty WHERE units = 1", "LABEL_CONFLICT");
+        assertThat(query("SELECT name, units FROM stock ORDER BY 1")).containsExactly("a|1", "b|2");
+
+        execute("INSERT INTO stock VALUES ('a', '2027-01-08', 4, 8), ('c', '2027-02-01', 7, 9)");
+        assertThat(query("SELECT name, units FROM stock ORDER BY 1")).containsExactly("a|1", "b|2", "c|9");
+        execute("REVERT LOAD WHERE LABEL = 'empty'");
+        assertThat(query("SELECT name, units FROM stock ORDER BY 1, 2"))
+                .containsExactly("null|0", "a|0", "a|1", "b|2", "c|9");
+        execute("DELETE FROM stock WHERE FALSE");
+    }
+
+    /// In either serial order, the rows of the concurrent statement remain.
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO stock", "INSERT OVERWRITE TABLE stock"})
+    void deleteKeepsTheRowsOfAConcurrentLoad(String insert) {
+        database = cluster.createDatabase(STOCK);
+        for (int round = 0; round < 25; round++) {
+            execute("INSERT INTO stock VALUES (1, 'old', 0), (2, 'old', 0), (3, 'old', 0)");
+            try (var statements = new TaskGroup()) {
+                statements.startTask(
+                        () -> cluster.getClient().executeQuery(database, "DELETE FROM stock WHERE name = 'old'"));
+                Waits.sleepFor(Duration.ofMillis(round));
+                Waits.waitUntil(
+                        "the load has committed",
+                        TestCluster.TIMEOUT,
+                        () -> cluster.sendRequest(
+                                        0,
+                                        RawRequest.ofSql(
+                                                database,
+                                                insert + " VALUES (1, 'new', 0), (2, 'new', 0), (3, 'new', 0)"))
+                                .hasSucceeded());
+            }
+            assertThat(query("SELECT name FROM stock")).containsExactly("new", "new", "new");
+        }
+    }
+
+    @Test
+    void keepsDeletionsThroughAPurgeAndARestore() throws IOException {
+        database = cluster.createDatabase(
+                "CREATE TABLE stock (id INT, name STRING NOT NULL) PRIMARY KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 1",
+                "INSERT INTO stock VALUES (1, 'erasable-first'), (2, 'erasable-second'), (3, 'kept')",
+                "DELETE FROM stock WHERE name LIKE '%first'");
+        push("merge_type=DELETE", "2,erasable-third").requireSuccess("The push");
+        execute("CREATE REPOSITORY %1$s WITH LOCAL ON LOCATION 'file://%2$s/%1$s'"
+                .formatted(database, cluster.getLocalCluster().getImportDirectory()));
+        assertThat(cluster.runBackupJob(database, "BACKUP SNAPSHOT %1$s.first TO %1$s ON (stock)".formatted(database)))
+                .containsEntry("State", "FINISHED");
+        execute("ADMIN PURGE TABLE stock");
+        assertThat(query("SELECT * FROM stock")).containsExactly("3|kept");
+
+        String repository = database;
+        database = cluster.createDatabase();
+        assertThat(cluster.runBackupJob(database, "RESTORE SNAPSHOT %s.first FROM %s".formatted(database, repository)))
+                .containsEntry("State", "FINISHED");
+        execute("INSERT INTO stock VALUES (1, 'again')");
+        assertThat(query("SELECT * FROM stock ORDER BY id")).containsExactly("1|again", "3|kept");
+    }
+
+    @Test
+    void appliesTheChangesOfAParquetFileInOrder() throws IOException, SQLException {
+        database = cluster.createDatabase(STOCK);
+        Path file = cluster.getLocalCluster().getImportDirectory().resolve(database + ".parquet");
+        var settings = new Properties();
+        settings.setProperty("autoinstall_known_extensions", "false");
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:", settings);
+                Statement statement = duckDb.createStatement()) {
+            statement.execute("""
+                    COPY (SELECT range %% 101 AS id, 'a' AS name, IF(id = 100, NULL, range) AS units, (id = 100)::INT AS __op FROM range(202000))
+                    TO '%s' (ROW_GROUP_SIZE 20000)""".formatted(file));
+        }
+        RawRequest push = RawRequest.ofPush(database, "stock", "parquet", ByteBuffer.wrap(Files.readAllBytes(file)))
+                .withHeader("format", "parquet");
+        assertThat(cluster.sendRequest(0, push).body()).contains("list it in columns");
+        cluster.sendRequest(0, push.withHeader("columns", "id,name,units,__op")).requireSuccess("The push");
+        assertThat(query("SELECT COUNT(*), MIN(units) FROM stock")).containsExactly("100|201899");
+        execute("TRUNCATE TABLE stock");
+        execute(
+                "LOAD LABEL files (DATA INFILE ('file://%s') INTO TABLE stock (id, name, units, __op)) PROPERTIES ('split_size' = '200000')"
+                        .formatted(file));
+        waitForLoad("files");
+        assertThat(query("SELECT COUNT(*), MIN(units) FROM stock")).containsExactly("100|201899");
     }
 
     @Test
