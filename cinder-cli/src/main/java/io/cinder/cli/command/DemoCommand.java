@@ -6,6 +6,7 @@ import io.cinder.bench.workload.SalesDatabase;
 import io.cinder.bench.workload.SalesTable;
 import io.cinder.bench.workload.SalesTotal;
 import io.cinder.bench.workload.Traffic;
+import io.cinder.client.SqlResult;
 import io.cinder.tools.cluster.ClusterOptions;
 import io.cinder.tools.cluster.LocalCluster;
 import io.cinder.tools.cluster.LocalProcess;
@@ -18,13 +19,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 /// `cinder demo`.
 @Command(
         name = "demo",
         description =
-                "Push sales with blind retries to a temporary cluster while queries run and a node is killed, then compare the totals.")
+                "Push sales with blind retries to a temporary cluster while queries run and a node is killed, then compare the totals, and show a materialized view and upserts.")
 public final class DemoCommand extends BaseCommand {
     /// About 2 MB a second, which a laptop sustains while seven JVMs start.
     private static final SalesTable.Shape SHAPE = new SalesTable.Shape(32, BodyFormat.CSV, 100_000);
@@ -33,6 +35,7 @@ public final class DemoCommand extends BaseCommand {
     private static final int QUERIES_PER_SECOND = 10;
     private static final double DUPLICATE_RATIO = 0.3;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration VIEW_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration PHASE_DURATION = Duration.ofSeconds(3);
 
     @Override
@@ -48,7 +51,8 @@ public final class DemoCommand extends BaseCommand {
             SalesTable table = database.createTable("sales", SHAPE, new Random().nextLong());
             runTraffic(temporary.getCluster(), table);
             table.checkAllReplicas();
-            return compareTotals(database, table) ? 0 : 1;
+            boolean isExact = compareTotals(database, table);
+            return isExact && showView(database) && showUpserts(database) ? 0 : 1;
         }
     }
 
@@ -89,6 +93,50 @@ public final class DemoCommand extends BaseCommand {
                         queries.getCount() - queries.getFailureCount());
     }
 
+    private boolean showView(SalesDatabase database) {
+        String query =
+                "SELECT store_id, SUM(amount) AS total FROM sales GROUP BY store_id ORDER BY total DESC, store_id LIMIT 3";
+        List<List<@Nullable Object>> expected = executeSql(database, query).rows();
+        printAndExecute(
+                database,
+                "CREATE MATERIALIZED VIEW store_totals AS SELECT store_id, SUM(amount) FROM sales GROUP BY store_id");
+        Waits.waitUntil(
+                "the view covers all rows",
+                VIEW_TIMEOUT,
+                () -> executeSql(database, "SHOW MATERIALIZED VIEWS")
+                        .rows()
+                        .getFirst()
+                        .contains("COMPLETE"));
+        return reportOutcome(
+                printAndExecute(database, query).equals(expected), "The view gives the same answer as its table.");
+    }
+
+    private boolean showUpserts(SalesDatabase database) {
+        printAndExecute(database, "CREATE TABLE stock (sku VARCHAR(16), on_hand INT) PRIMARY KEY (sku)");
+        printAndExecute(database, "INSERT INTO stock VALUES ('TEA', 100), ('RICE', 5)");
+        printAndExecute(database, "INSERT INTO stock VALUES ('TEA', 90)");
+        return reportOutcome(
+                printAndExecute(database, "SELECT * FROM stock ORDER BY sku")
+                        .equals(List.of(List.of("RICE", 5L), List.of("TEA", 90L))),
+                "The key table has the last row of each key.");
+    }
+
+    private List<List<@Nullable Object>> printAndExecute(SalesDatabase database, String sql) {
+        getOutput().println("> " + sql);
+        SqlResult result = executeSql(database, sql);
+        result.rows().forEach(row -> getOutput().println("  " + row));
+        return result.rows();
+    }
+
+    private static SqlResult executeSql(SalesDatabase database, String sql) {
+        return database.getClient().executeStatement(database.getName(), sql);
+    }
+
+    private boolean reportOutcome(boolean isExact, String message) {
+        getOutput().printf("%n%s%n%n", isExact ? message : "FAILED: an answer was wrong.");
+        return isExact;
+    }
+
     private boolean compareTotals(SalesDatabase database, SalesTable table) {
         SalesTotal expected = table.getAcknowledgedTotal();
         var totals = new TextTable(List.of("Totals", "COUNT(*)", "SUM(amount)"));
@@ -101,12 +149,6 @@ public final class DemoCommand extends BaseCommand {
         }
         totals.printTo(getOutput());
         database.getFirstWrongAnswers().forEach(answer -> getOutput().println("Wrong answer: " + answer));
-        getOutput()
-                .printf(
-                        "%n%s%n",
-                        matching
-                                ? "The totals match: every batch was loaded exactly once."
-                                : "FAILED: an answer was wrong.");
-        return matching;
+        return reportOutcome(matching, "The totals match: every batch was loaded exactly once.");
     }
 }

@@ -23,7 +23,7 @@ class WorkloadCommandsTest {
     @Test
     void demoEndsWithMatchingTotals() {
         CommandOutput output = CommandOutput.runCinder("demo");
-        assertThat(output.text()).contains("The totals match");
+        assertThat(output.text()).contains("The totals match", "The view gives", "The key table has");
         assertThat(output.exitCode()).isZero();
     }
 
