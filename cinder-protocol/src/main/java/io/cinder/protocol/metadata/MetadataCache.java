@@ -63,8 +63,12 @@ record MetadataCache(
                             .collect(Collectors.toSet()));
         }
         for (ReadSnapshot.TableDelta delta : response.tables()) {
+            TableSnapshot known = tables.get(delta.tableId());
+            // A copy from after the last change of the catalog has the current descriptor.
             TableDescriptor descriptor =
-                    newCatalog.findStoredTable(delta.tableId()).orElseThrow();
+                    known != null && response.catalog() == null && known.logIndex() >= catalog.version()
+                            ? known.descriptor()
+                            : newCatalog.findStoredTable(delta.tableId()).orElseThrow();
             newTables.put(
                     delta.tableId(),
                     new TableSnapshot(

@@ -1,14 +1,16 @@
 package io.cinder.query.engine;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 
-import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.cinder.core.id.NodeId;
 import io.cinder.query.QuerySession;
 import io.cinder.query.scan.ScanConfig;
 import io.cinder.query.scan.ScanPriority;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /// What the latest queries of each *shape* have cost, and which nodes they have read. Thread-safe.
@@ -50,8 +52,10 @@ final class QueryHistory {
 
     record Shape(String user, @Nullable String database, long textHash) {}
 
-    private final Cache<Shape, Estimate> estimates =
-            CacheBuilder.newBuilder().maximumSize(MAX_SHAPE_COUNT).build();
+    /// An entry is replaced in place, which takes far less code than a write to the cache.
+    private final LoadingCache<Shape, AtomicReference<Estimate>> estimates = CacheBuilder.newBuilder()
+            .maximumSize(MAX_SHAPE_COUNT)
+            .build(CacheLoader.from(() -> new AtomicReference<>(Estimate.UNKNOWN)));
 
     static Shape computeShape(String sql, QuerySession session) {
         long hash = 0;
@@ -71,14 +75,14 @@ final class QueryHistory {
     }
 
     Estimate getEstimate(Shape shape) {
-        return requireNonNullElse(estimates.getIfPresent(shape), Estimate.UNKNOWN);
+        AtomicReference<Estimate> entry = estimates.getIfPresent(shape);
+        return entry == null ? Estimate.UNKNOWN : requireNonNull(entry.get());
     }
 
     void recordQuery(Shape shape, long scanNanos, long localNanos, List<List<NodeId>> wideTablets) {
-        Estimate earlier = getEstimate(shape);
-        estimates.put(
-                shape,
-                new Estimate(
-                        earlier.scan().addSample(scanNanos), earlier.local().addSample(localNanos), wideTablets));
+        AtomicReference<Estimate> entry = estimates.getUnchecked(shape);
+        Estimate earlier = requireNonNull(entry.get());
+        entry.set(new Estimate(
+                earlier.scan().addSample(scanNanos), earlier.local().addSample(localNanos), wideTablets));
     }
 }

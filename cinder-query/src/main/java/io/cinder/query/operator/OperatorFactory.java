@@ -1,6 +1,7 @@
 package io.cinder.query.operator;
 
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.schema.DataType;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.JoinedAggregate;
 import io.cinder.query.plan.PlanNode;
@@ -185,10 +186,13 @@ public final class OperatorFactory {
                     PlanNode.Gather _,
                     PlanNode.Broadcast _,
                     PlanNode.EncodedRows _ -> 0;
-            default ->
-                node.getTypes().stream()
-                        .mapToLong(type -> MemoryAccount.getVectorBytes(type, Operator.BATCH_ROW_COUNT))
-                        .sum();
+            default -> {
+                long sizeBytes = 0;
+                for (DataType type : node.getTypes()) {
+                    sizeBytes += MemoryAccount.getVectorBytes(type, Operator.BATCH_ROW_COUNT);
+                }
+                yield sizeBytes;
+            }
         };
     }
 

@@ -39,9 +39,14 @@ public record ColumnRange(
 
     /// Returns nothing if the conditions do not restrict the column in a form that allows pruning.
     public static Optional<ColumnRange> deriveRange(List<Expression> conditions, int columnIndex) {
-        return conditions.stream()
-                .flatMap(condition -> deriveRange(condition, columnIndex).stream())
-                .reduce(ColumnRange::intersectRanges);
+        ColumnRange range = null;
+        for (Expression condition : conditions) {
+            ColumnRange next = deriveRange(condition, columnIndex).orElse(null);
+            if (next != null) {
+                range = range == null ? next : intersectRanges(range, next);
+            }
+        }
+        return Optional.ofNullable(range);
     }
 
     private static Optional<ColumnRange> deriveRange(Expression condition, int columnIndex) {

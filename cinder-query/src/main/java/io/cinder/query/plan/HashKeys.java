@@ -1,6 +1,5 @@
 package io.cinder.query.plan;
 
-import com.google.common.collect.Lists;
 import io.cinder.core.schema.DataType;
 import io.cinder.storage.segment.BucketFunction;
 import java.util.ArrayList;
@@ -29,10 +28,19 @@ public final class HashKeys {
             types.add(scan.columns().get(scan.findColumnIndex(columnId)).type());
             valuesByColumn.add(points);
         }
-        return types.isEmpty()
-                ? Optional.empty()
-                : Optional.of(Lists.cartesianProduct(valuesByColumn).stream()
-                        .mapToLong(key -> BucketFunction.computeHash(types, key))
-                        .toArray());
+        if (types.isEmpty()) {
+            return Optional.empty();
+        }
+        long[] hashes = new long[(int) keyCount];
+        for (int keyIndex = 0; keyIndex < hashes.length; keyIndex++) {
+            List<Object> key = new ArrayList<>();
+            int remainingIndex = keyIndex;
+            for (List<Object> values : valuesByColumn) {
+                key.add(values.get(remainingIndex % values.size()));
+                remainingIndex /= values.size();
+            }
+            hashes[keyIndex] = BucketFunction.computeHash(types, key);
+        }
+        return Optional.of(hashes);
     }
 }

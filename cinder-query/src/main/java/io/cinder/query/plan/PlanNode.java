@@ -1,8 +1,8 @@
 package io.cinder.query.plan;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.graph.Traverser;
 import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.schema.Column;
@@ -11,6 +11,9 @@ import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.planner.ParsedQuery;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -37,7 +40,11 @@ public sealed interface PlanNode {
 
         /// Returns -1 for a column that the scan does not read.
         int findColumnIndex(int columnId) {
-            return Lists.transform(columns, Column::id).indexOf(columnId);
+            int index = columns.size() - 1;
+            while (index >= 0 && columns.get(index).id() != columnId) {
+                index--;
+            }
+            return index;
         }
     }
 
@@ -236,23 +243,20 @@ public sealed interface PlanNode {
         return switch (this) {
             case TabletScan scan -> Lists.transform(scan.columns(), Column::type);
             case SystemScan scan -> Lists.transform(scan.columns(), Column::type);
-            case SingleRow _,
-                    Gather _,
-                    Filter _,
-                    Sort _,
-                    Limit _,
-                    Join _,
-                    Broadcast _,
-                    TopGroups _,
-                    CachedTopGroups _,
-                    Shared _ ->
-                getInputs().stream().flatMap(input -> input.getTypes().stream()).toList();
+            case SingleRow _ -> List.of();
+            case Gather _, Filter _, Sort _, Limit _, Broadcast _, TopGroups _, CachedTopGroups _, Shared _ ->
+                getInputs().getFirst().getTypes();
+            case Join join ->
+                ImmutableList.copyOf(
+                        Iterables.concat(join.left().getTypes(), join.right().getTypes()));
             case Project project -> Expression.getTypes(project.expressions());
-            case Aggregate aggregate ->
-                Stream.concat(
-                                aggregate.keys().stream().map(Expression::type),
-                                aggregate.aggregations().stream().map(Aggregation::getType))
-                        .toList();
+            case Aggregate aggregate -> {
+                List<DataType> types = new ArrayList<>(Expression.getTypes(aggregate.keys()));
+                for (Aggregation call : aggregate.aggregations()) {
+                    types.add(call.getType());
+                }
+                yield types;
+            }
             case UnionAll union -> union.types();
             case EncodedRows rows -> rows.types();
             case Window window -> appendType(window.input(), window.call().type());
@@ -272,7 +276,15 @@ public sealed interface PlanNode {
 
     /// Returns this step and all below it, in preorder.
     default List<PlanNode> listSteps() {
-        return ImmutableList.copyOf(
-                Traverser.<PlanNode>forTree(PlanNode::getInputs).depthFirstPreOrder(this));
+        List<PlanNode> steps = new ArrayList<>();
+        Deque<PlanNode> unvisited = new ArrayDeque<>();
+        for (PlanNode step = this; step != null; step = unvisited.poll()) {
+            steps.add(step);
+            List<PlanNode> inputs = step.getInputs();
+            for (int index = inputs.size() - 1; index >= 0; index--) {
+                unvisited.push(inputs.get(index));
+            }
+        }
+        return steps;
     }
 }

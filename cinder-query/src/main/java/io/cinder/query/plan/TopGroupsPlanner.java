@@ -2,8 +2,10 @@ package io.cinder.query.plan;
 
 import io.cinder.core.schema.DataType;
 import io.cinder.query.plan.PlanNode.Gather;
+import io.cinder.sql.expression.Coercions;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.TypeRules;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -57,8 +59,19 @@ public record TopGroupsPlanner(
         Aggregation total =
                 aggregate.aggregations().get(columnIndex - aggregate.keys().size());
         int partialIndex = ((Expression.Reference) total.arguments().getFirst()).columnIndex();
-        return aggregate.withInputs(
-                List.of(gather.withFragment(new PlanNode.CachedTopGroups(gather.fragment(), partialIndex, limit))));
+        return convertStates(
+                aggregate, gather.withFragment(new PlanNode.CachedTopGroups(gather.fragment(), partialIndex, limit)));
+    }
+
+    /// Returns the result of `merge` for an `input` that has each group once. The state of a count, a sum, a minimum or
+    /// a
+    /// maximum is then its result.
+    private static PlanNode convertStates(PlanNode.Aggregate merge, Gather input) {
+        List<Expression> outputs = new ArrayList<>(merge.keys());
+        merge.aggregations()
+                .forEach(call ->
+                        outputs.add(Coercions.castExpression(call.arguments().getFirst(), call.getType())));
+        return outputs.equals(input.createReferences()) ? input : new PlanNode.Project(input, outputs);
     }
 
     /// Groups are omitted only if the totals within the limit are positive, so 0 and NULL are interchangeable.

@@ -113,7 +113,9 @@ final class RemoteScan {
 
     void addBatches(List<ByteBuffer> added) {
         batches.addAll(added);
-        bufferedBytes += added.stream().mapToLong(ByteBuffer::remaining).sum();
+        for (ByteBuffer batch : added) {
+            bufferedBytes += batch.remaining();
+        }
     }
 
     List<ByteBuffer> takeBatches() {

@@ -1,5 +1,6 @@
 package io.cinder.query.view;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.metadata.MaterializedView;
@@ -41,7 +42,9 @@ record BoundView(MaterializedView view, ViewPlan plan) {
     }
 
     static boolean readsBaseColumn(Expression expression) {
-        return expression.streamColumnIndexes().anyMatch(index -> index < 0);
+        return expression instanceof Expression.Call call
+                ? Iterables.any(call.arguments(), BoundView::readsBaseColumn)
+                : expression instanceof Expression.Reference reference && reference.columnIndex() < 0;
     }
 
     /// Returns nothing for an aggregate that no view can store.

@@ -1,6 +1,5 @@
 package io.cinder.server.http;
 
-import com.google.common.base.Splitter;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
@@ -38,8 +37,8 @@ public final class Router {
     /// Returns the routes of any method that match `rawPath`, which is split before it is percent-decoded.
     List<Match> findMatches(String rawPath) {
         List<String> segments = new ArrayList<>();
-        for (String segment : Splitter.on('/').split(rawPath)) {
-            segments.add(new QueryStringDecoder(segment).path());
+        for (String segment : rawPath.split("/", -1)) {
+            segments.add(segment.contains("%") ? new QueryStringDecoder(segment).path() : segment);
         }
         List<Match> matches = new ArrayList<>();
         for (Route route : routes) {

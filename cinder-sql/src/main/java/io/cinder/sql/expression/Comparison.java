@@ -1,6 +1,8 @@
 package io.cinder.sql.expression;
 
-import java.util.Arrays;
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /// A comparison operator, as the set of orders (less, equal, greater) for which it is true.
@@ -12,6 +14,8 @@ public enum Comparison {
     NOT_EQUAL("<>", 0b101),
     GREATER_OR_EQUAL(">=", 0b110);
 
+    private static final Map<String, Comparison> BY_SYMBOL = Maps.uniqueIndex(List.of(values()), Comparison::getSymbol);
+
     private final String symbol;
     private final int orderMask;
 
@@ -21,9 +25,7 @@ public enum Comparison {
     }
 
     public static Optional<Comparison> findComparison(String function) {
-        return Arrays.stream(values())
-                .filter(comparison -> comparison.symbol.equals(function))
-                .findFirst();
+        return Optional.ofNullable(BY_SYMBOL.get(function));
     }
 
     String getSymbol() {

@@ -4,6 +4,8 @@ import io.cinder.core.codec.TypeId;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Values;
 import io.cinder.sql.statement.SqlText;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -73,20 +75,24 @@ public sealed interface Expression {
     }
 
     static List<DataType> getTypes(List<Expression> expressions) {
-        return expressions.stream().map(Expression::type).toList();
+        List<DataType> types = new ArrayList<>(expressions.size());
+        for (Expression expression : expressions) {
+            types.add(expression.type());
+        }
+        return Collections.unmodifiableList(types);
     }
 
     default Expression replaceReferences(Function<Reference, Expression> replacement) {
         return switch (this) {
             case Reference reference -> replacement.apply(reference);
             case Constant constant -> constant;
-            case Call call ->
-                new Call(
-                        call.function(),
-                        call.arguments().stream()
-                                .map(argument -> argument.replaceReferences(replacement))
-                                .toList(),
-                        call.type());
+            case Call call -> {
+                var arguments = new Expression[call.arguments().size()];
+                for (int index = 0; index < arguments.length; index++) {
+                    arguments[index] = call.arguments().get(index).replaceReferences(replacement);
+                }
+                yield new Call(call.function(), List.of(arguments), call.type());
+            }
         };
     }
 

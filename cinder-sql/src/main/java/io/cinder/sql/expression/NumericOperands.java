@@ -14,6 +14,9 @@ final class NumericOperands {
 
     /// @param isExact whether a call that would round its exact operands gets unbounded decimals instead
     static List<Expression> convertOperands(String function, List<Expression> operands, boolean isExact) {
+        if (!isExact && !hasHexLiteral(operands)) {
+            return operands;
+        }
         boolean isArithmetic = NumericFunctions.isArithmetic(function);
         if (!isArithmetic && !isNumericComparison(function, operands)) {
             return isExact && isNumericExtremum(function, operands)
@@ -27,6 +30,15 @@ final class NumericOperands {
         return isExact && wouldRound && (isExactlyKnown(numbers) || isIntegerDivision(function, numbers))
                 ? numbers.stream().map(NumericOperands::convertToUnbounded).toList()
                 : numbers;
+    }
+
+    private static boolean hasHexLiteral(List<Expression> operands) {
+        for (Expression operand : operands) {
+            if (operand.type().equals(HexLiterals.TYPE)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean isNumericExtremum(String function, List<Expression> operands) {
