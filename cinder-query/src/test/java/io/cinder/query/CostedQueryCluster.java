@@ -12,12 +12,16 @@ import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Workers;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
 import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.node.NodeProber;
 import io.cinder.query.engine.QueryConfig;
 import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
+import io.cinder.query.plan.Pushdown;
 import io.cinder.query.routing.DistributedScan;
 import io.cinder.query.routing.ScanAdmission;
 import io.cinder.query.routing.ScanOwner;
@@ -26,6 +30,7 @@ import io.cinder.query.routing.ScanTarget;
 import io.cinder.query.scan.DeleteCache;
 import io.cinder.query.scan.ScanPriority;
 import io.cinder.query.scan.ScanService;
+import io.cinder.sql.expression.Expression;
 import io.cinder.storage.replica.ReplicaReader;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.SegmentSelection;
@@ -39,6 +44,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
@@ -120,8 +126,30 @@ final class CostedQueryCluster {
         RandomGenerator random = simulation.getRandom();
         simulation.schedule(Duration.ofNanos((long) (1e9 * random.nextExponential() / queriesPerSecond)), () -> {
             Node node = nodes.get(random.nextInt(nodes.size()));
-            node.process.getEnvironment().scheduler().execute(() -> node.runQuery(user));
+            node.process.getEnvironment().scheduler().execute(() -> node.runQuery(user, fragment, targets));
             offerQueries(user, queriesPerSecond);
+        });
+    }
+
+    /// Starts Poisson arrivals of queries for a random key, which is in one of the first `tabletCount` tablets.
+    void offerLookups(int tabletCount, double queriesPerSecond) {
+        RandomGenerator random = simulation.getRandom();
+        simulation.schedule(Duration.ofNanos((long) (1e9 * random.nextExponential() / queriesPerSecond)), () -> {
+            Node node = nodes.get(random.nextInt(nodes.size()));
+            int key = random.nextInt(4_600);
+            var column = new Column(0, "store", DataType.INT, false);
+            var condition = new Expression.Call(
+                    "=",
+                    List.of(
+                            new Expression.Reference(0, DataType.INT),
+                            Expression.Constant.of((long) key, DataType.INT)),
+                    DataType.BOOLEAN);
+            PlanNode scan = Pushdown.createScan(
+                    List.of(column), List.of(condition), new TableSnapshot(null, 1, 1, new TreeMap<>(), List.of()));
+            if (node.isReceiving) {
+                node.loop.execute(() -> node.runQuery("dashboard", scan, List.of(targets.get(key % tabletCount))));
+            }
+            offerLookups(tabletCount, queriesPerSecond);
         });
     }
 
@@ -129,6 +157,10 @@ final class CostedQueryCluster {
     final class Node implements Scheduler, Workers, ReplicaReader {
         final SimulatedProcess process;
         final PrometheusRegistry registry = new PrometheusRegistry();
+
+        /// Whether clients send it lookups.
+        boolean isReceiving = true;
+
         private final int slowdown;
         private final Scheduler loop;
         private final QueryMemoryPool memory;
@@ -161,14 +193,14 @@ final class CostedQueryCluster {
             NodeProber.start(context);
         }
 
-        private void runQuery(String user) {
+        private void runQuery(String user, PlanNode fragment, List<ScanTarget> targets) {
             long startNanos = simulation.getNanoTime();
             var priority = new ScanPriority(user, tabletNanos, startNanos / 1000);
             var _ = admission
                     .admitQuery(priority, ScanAdmission.sampleReplicas(targets), TIMEOUT)
                     .thenCompose(refusal -> refusal.isPresent()
                             ? CompletableFuture.<Void>failedFuture(refusal.get())
-                            : runScan(priority))
+                            : runScan(priority, fragment, targets))
                     .whenComplete((_, failure) -> outcomes.add(new Outcome(
                             user,
                             startNanos,
@@ -178,7 +210,7 @@ final class CostedQueryCluster {
                                     : CinderException.from(failure).getCode())));
         }
 
-        private CompletableFuture<Void> runScan(ScanPriority priority) {
+        private CompletableFuture<Void> runScan(ScanPriority priority, PlanNode fragment, List<ScanTarget> targets) {
             DistributedScan scan = router.startScan(
                     fragment,
                     targets,

@@ -37,6 +37,7 @@ final class RemoteScan {
     private @Nullable Request<Page> nextRequest;
 
     private int nextPageBytes;
+    private long cpuNanos;
     private Cancellable renewalTimer = () -> {};
     private boolean isDeclined;
     private boolean isClosed;
@@ -62,6 +63,11 @@ final class RemoteScan {
 
     long getStartNanos() {
         return startNanos;
+    }
+
+    /// Returns 0 before the last page.
+    long getCpuNanos() {
+        return cpuNanos;
     }
 
     long getBufferedBytes() {
@@ -103,6 +109,7 @@ final class RemoteScan {
         }
         addBatches(page.batches());
         statistics = page.statistics();
+        cpuNanos = page.cpuNanos();
         // Pages grow with the buffer, so a large result needs few round trips, and reserves at most twice its size.
         nextPageBytes = Math.max(Math.clamp(bufferedBytes, start.maxPageBytes(), maxPageBytes), page.nextBatchBytes());
         nextRequest = page.last()

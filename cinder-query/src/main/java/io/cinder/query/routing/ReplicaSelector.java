@@ -2,6 +2,7 @@ package io.cinder.query.routing;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /// Decides which replicas a [DistributedScan] asks, and when: first requests, hedges, retries and shadow scans. Event
 /// loop. Except in a split scan, an answer that no other attempt competes with costs a constant time.
@@ -69,6 +69,10 @@ final class ReplicaSelector {
     private int nodeCount;
     private int unacceptedTabletCount;
     private int unreadTabletCount;
+
+    /// Whether the scan is short and has one tablet.
+    private boolean isNarrow;
+
     private boolean isSplit;
 
     /// Whether the scan is split, and waits for its turn.
@@ -97,12 +101,23 @@ final class ReplicaSelector {
     }
 
     void start(List<ScanTarget> targets) {
-        nodeCount = (int) targets.stream()
-                .flatMap(target -> target.nodeIds().stream())
-                .distinct()
-                .count();
-        tablets = Streams.zip(targets.stream(), ScanAssigner.assignNodes(targets, nodeCount).stream(), ScanTablet::new)
-                .toList();
+        isNarrow = targets.size() == 1 && !owner.getPriority().isLong();
+        if (isNarrow) {
+            List<NodeId> nodeIds = targets.getFirst().nodeIds();
+            nodeCount = nodeIds.size();
+            tablets = List.of(new ScanTablet(
+                    targets.getFirst(),
+                    router.getDelays()
+                            .chooseNode(nodeIds, PlanNode.Gather.findScan(fragment), scheduler.getNanoTime())));
+        } else {
+            nodeCount = (int) targets.stream()
+                    .flatMap(target -> target.nodeIds().stream())
+                    .distinct()
+                    .count();
+            tablets = Streams.zip(
+                            targets.stream(), ScanAssigner.assignNodes(targets, nodeCount).stream(), ScanTablet::new)
+                    .toList();
+        }
         unacceptedTabletCount = tablets.size();
         unreadTabletCount = tablets.size();
         if (hasUnacceptedTablets() && mayStream()) {
@@ -125,16 +140,20 @@ final class ReplicaSelector {
     private void sendFirstAttempts() {
         // Only the tablets of nodes that are not ready or busy move. The former come last, to see the others' load.
         Map<NodeId, List<ScanTablet>> assignments =
-                assignTablets(ScanTablet.sortByReadiness(tablets, router::getReadiness));
+                assignTablets(isNarrow ? tablets : ScanTablet.sortByReadiness(tablets, router::getReadiness));
         router.getRetryBudget().recordScan(assignments.size(), scheduler.getNanoTime());
         sendAttempts(assignments, FIRST_REASON);
-        tablets.stream()
-                .filter(tablet -> !isStopped && !tablet.hasAttemptOn(tablet.getPreferredNodeId()))
-                .collect(Collectors.groupingBy(ScanTablet::getPreferredNodeId, TreeMap::new, Collectors.toList()))
-                .forEach((nodeId, moved) -> router.tryStartShadowScan(
-                                createScan(nodeId, moved, /* firstPageBytes= */ 1, /* isRedirectable= */ false),
-                                this::isTimely)
-                        .ifPresent(shadowScans::add));
+        Map<NodeId, List<ScanTablet>> movedTablets = new TreeMap<>();
+        for (ScanTablet tablet : tablets) {
+            if (!isStopped && !tablet.hasAttemptOn(tablet.getPreferredNodeId())) {
+                movedTablets
+                        .computeIfAbsent(tablet.getPreferredNodeId(), _ -> new ArrayList<>())
+                        .add(tablet);
+            }
+        }
+        movedTablets.forEach((nodeId, moved) -> router.tryStartShadowScan(
+                        createScan(nodeId, moved, /* firstPageBytes= */ 1, /* isRedirectable= */ false), this::isTimely)
+                .ifPresent(shadowScans::add));
         // While none of several nodes has answered, the scan is more likely large than stalled.
         scheduleHedge(assignments.size() == 1 ? config.hedgeDelay() : SlowNodePolicy.TOLERATED_BULK_DELAY);
     }
@@ -353,16 +372,29 @@ final class ReplicaSelector {
     private void sendAttempt(NodeId nodeId, List<ScanTablet> assigned, boolean isFirst) {
         // Each tablet is declined at most once, so no admitted query fails or waits because of it.
         boolean isRedirectable =
-                isFirst && !owner.getPriority().isLong() && assigned.stream().allMatch(ScanTablet::hasSeveralReplicas);
+                isFirst && !owner.getPriority().isLong() && Iterables.all(assigned, ScanTablet::hasSeveralReplicas);
         int firstPageBytes = Math.ceilDiv(config.windowBytes(), isSplit ? MAX_READ_AHEAD_TABLET_COUNT : nodeCount);
         ScanAttempt attempt =
                 collector.createAttempt(createScan(nodeId, assigned, firstPageBytes, isRedirectable), assigned);
         assigned.forEach(tablet -> tablet.addAttempt(attempt));
         attempts.startAttempt(
                 attempt,
-                () -> collector.bufferPages(attempt),
+                () -> isNarrow
+                        ? measureDelay(attempt.scan, collector.bufferPages(attempt))
+                        : collector.bufferPages(attempt),
                 _ -> collector.finishAttempt(attempt),
                 error -> retryAttempt(attempt, error));
+    }
+
+    /// An attempt that a hedge has overtaken still reports its delay.
+    private CompletableFuture<Void> measureDelay(RemoteScan scan, CompletableFuture<Void> pages) {
+        return pages.whenComplete((_, _) -> {
+            long nowNanos = scheduler.getNanoTime();
+            if (!isSplit) {
+                router.getDelays()
+                        .recordDelay(scan.getNodeId(), nowNanos - scan.getStartNanos() - scan.getCpuNanos(), nowNanos);
+            }
+        });
     }
 
     private RemoteScan createScan(
@@ -371,7 +403,7 @@ final class ReplicaSelector {
                 environment.random().nextLong(),
                 router.getClusterEpoch(),
                 fragment,
-                assigned.stream().map(ScanTablet::getVersion).toList(),
+                List.copyOf(Lists.transform(assigned, ScanTablet::getVersion)),
                 getRemainingTime(),
                 firstPageBytes,
                 owner.getQueryId(),

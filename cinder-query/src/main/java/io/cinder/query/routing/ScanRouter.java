@@ -56,6 +56,7 @@ public final class ScanRouter {
     private final LoadingCache<String, NodeBacklogs> backlogsByUser =
             CacheBuilder.newBuilder().maximumSize(MAX_TRACKED_USER_COUNT).build(CacheLoader.from(NodeBacklogs::new));
     private final SlowStart slowStart = new SlowStart();
+    private final NodeDelays delays = new NodeDelays();
     private final PeerHealth peerHealth;
     private final Map<DistributedScan, TableId> tableIdsByScan = new LinkedHashMap<>();
 
@@ -151,6 +152,10 @@ public final class ScanRouter {
     /// Returns the gate for split scans.
     StreamGate getStreamGate() {
         return streamGate;
+    }
+
+    NodeDelays getDelays() {
+        return delays;
     }
 
     RetryBudget getRetryBudget() {

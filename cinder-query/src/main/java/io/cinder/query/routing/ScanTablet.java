@@ -3,6 +3,7 @@ package io.cinder.query.routing;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -81,8 +82,8 @@ final class ScanTablet {
     }
 
     boolean hasAttemptOn(NodeId nodeId) {
-        return pendingAttempts.stream()
-                .anyMatch(attempt -> attempt.scan.getNodeId().equals(nodeId));
+        return Iterables.any(
+                pendingAttempts, attempt -> attempt.scan.getNodeId().equals(nodeId));
     }
 
     void addAttempt(ScanAttempt attempt) {
