@@ -186,8 +186,8 @@ final class CostedQueryCluster {
             memory = new QueryMemoryPool(pool, pool.getLimitBytes());
             var scans = new ScanService(
                     environment, 0, loop, this, new DeleteCache(environment, null), config.scan(), memory, registry);
-            scans.start(process.getRpc());
             router = new ScanRouter(context, config.routing(), memory, () -> {}, registry);
+            scans.start(process.getRpc(), router::startExchange);
             admission = new ScanAdmission(
                     router, scans::getBacklog, simulated.random().nextLong());
             NodeProber.start(context);

@@ -81,7 +81,7 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
     private long lastTransactionId = 100;
 
     InMemoryTables(List<Address> addresses) {
-        nodes = IntStream.range(0, addresses.size())
+        nodes = new ArrayList<>(IntStream.range(0, addresses.size())
                 .mapToObj(index -> new NodeDescriptor(
                         new NodeIncarnation(new NodeId(index), 1),
                         "node-" + index,
@@ -90,7 +90,15 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
                         "",
                         NodeState.ALIVE,
                         NodeMembership.ACTIVE))
-                .toList();
+                .toList());
+    }
+
+    void markNodeDown(int index) {
+        NodeDescriptor node = nodes.get(index);
+        nodes.set(
+                index,
+                new NodeDescriptor(
+                        node.incarnation(), node.name(), node.address(), 0, "", NodeState.DEAD, NodeMembership.ACTIVE));
     }
 
     /// Creates or replaces a table.

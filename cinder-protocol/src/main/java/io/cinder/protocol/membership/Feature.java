@@ -49,6 +49,9 @@ public enum Feature {
     /// batches; `isOnePhase` of label records; and `PARTITION_POSITION` records of routine loads.
     PUSH_BATCHES(FeatureLevel.LEVEL_4, "A batch of requests"),
 
+    /// Scans whose fragments have a `PlanNode.Exchange` or a `PlanNode.SelectPartition`.
+    PARTITIONED_AGGREGATES(FeatureLevel.LEVEL_4, "An aggregate on several nodes"),
+
     /// Connections of the traffic class `QUERY`, and the messages `ScanRequest.GetBacklog` and `GetPushSpeed`.
     QUERY_ADMISSION(FeatureLevel.LEVEL_4, "Query admission"),
 

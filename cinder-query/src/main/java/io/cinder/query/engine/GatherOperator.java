@@ -4,10 +4,12 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.schema.DataType;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.EncodedBatches;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
+import io.cinder.query.operator.RemoteOperator;
 import io.cinder.query.operator.StepProfile;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.routing.DistributedScan;
@@ -15,6 +17,7 @@ import io.cinder.query.routing.ScanOwner;
 import io.cinder.query.routing.ScanRouter;
 import io.cinder.query.routing.ScanTarget;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +25,16 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /// Hands the pages of a [DistributedScan] from the event loop to the query's thread.
-final class GatherOperator implements Operator {
+final class GatherOperator implements RemoteOperator {
     /// An event loop merges and sorts this much in under a millisecond, without other threads.
     private static final int MAX_SMALL_RESULT_BYTES = 16 << 10;
 
+    private final ScanRouter router;
+    private final ScanOwner owner;
+    private final PlanNode.Gather gather;
+    private final List<ScanTarget> targets;
+    private final MemoryAccount memory;
+    private final List<GatherOperator> reducers = new ArrayList<>();
     private final Scheduler scheduler;
     private final List<DataType> types;
     private final QueryDeadline deadline;
@@ -50,7 +59,23 @@ final class GatherOperator implements Operator {
             List<ScanTarget> targets,
             QueryDeadline deadline,
             ExecutionContext context) {
-        MemoryAccount memory = context.memory();
+        this(router, owner, gather, targets, deadline, context, 1);
+    }
+
+    /// @param concurrentCount the scans that share one limit of their buffers
+    private GatherOperator(
+            ScanRouter router,
+            ScanOwner owner,
+            PlanNode.Gather gather,
+            List<ScanTarget> targets,
+            QueryDeadline deadline,
+            ExecutionContext context,
+            int concurrentCount) {
+        this.router = router;
+        this.owner = owner;
+        this.gather = gather;
+        this.targets = targets;
+        memory = context.memory();
         profile = context.profile();
         profile.addFragment(gather.fragment());
         this.scheduler = router.getScheduler();
@@ -64,6 +89,7 @@ final class GatherOperator implements Operator {
         this.scan = CompletableFuture.supplyAsync(
                 () -> {
                     DistributedScan started = router.startScan(gather.fragment(), targets, timeout, memory, owner);
+                    started.shareBuffer(concurrentCount);
                     if (context.isOutputRetained()
                             || gather.fragment().listSteps().stream().anyMatch(PlanNode.Aggregate.class::isInstance)) {
                         started.combineReads();
@@ -116,6 +142,32 @@ final class GatherOperator implements Operator {
         return batch;
     }
 
+    @Override
+    public PlanNode.Gather getPlan() {
+        return gather;
+    }
+
+    @Override
+    public List<ScanTarget> getTargets() {
+        return targets;
+    }
+
+    @Override
+    public int countReducers() {
+        return Feature.PARTITIONED_AGGREGATES.isEnabled(gather.featureLevel())
+                ? router.listHealthyNodes().size()
+                : 0;
+    }
+
+    @Override
+    public RemoteOperator startReducer(
+            PlanNode.Gather fragment, int slotIndex, int slotCount, ExecutionContext context) {
+        ScanTarget target = router.chooseReducer(targets.getFirst().tableId(), owner, slotIndex);
+        reducers.removeIf(reducer -> reducer.hasLastBatches);
+        reducers.add(new GatherOperator(router, owner, fragment, List.of(target), deadline, context, slotCount));
+        return reducers.getLast();
+    }
+
     private Operator openPart(DistributedScan.Part part) {
         var input = new EncodedBatches(part.encoded(), types, batchMemory);
         TabletId tabletId = part.repeatableTabletId();
@@ -136,6 +188,14 @@ final class GatherOperator implements Operator {
     }
 
     void close() {
+        reducers.forEach(GatherOperator::close);
+        cancelScan();
+    }
+
+    @Override
+    public void cancelScan() {
+        batches = EMPTY;
+        memory.close();
         // After its last batches, a scan holds only memory of this operator.
         if (!hasLastBatches) {
             var _ = scan.thenAcceptAsync(DistributedScan::close, scheduler);

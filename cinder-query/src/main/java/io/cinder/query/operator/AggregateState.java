@@ -42,6 +42,10 @@ final class AggregateState implements GroupingOperator.State {
         }
     }
 
+    int getGroupCount() {
+        return groupTable.getGroupCount();
+    }
+
     /// Returns one row per group.
     @Override
     public ColumnBatch getResult() {

@@ -1,5 +1,6 @@
 package io.cinder.query.operator;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.StringVector;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Merges the partial aggregates of the replicas. Many rows are partitioned by key, so that several threads each merge
 /// groups that fit their CPU cache.
-final class MergeAggregateOperator implements Operator {
+final class MergeAggregateOperator implements SpreadingAggregateOperator.LocalAggregation {
     /// One thread merges fewer rows in about a millisecond.
     private static final int MIN_PARALLEL_ROW_COUNT = 32_768;
 
@@ -48,7 +49,7 @@ final class MergeAggregateOperator implements Operator {
     /// Returns whether this operator can run `plan`.
     static boolean supportsPlan(PlanNode.Aggregate plan) {
         return plan.input() instanceof PlanNode.Gather
-                && !plan.keys().isEmpty()
+                && !plan.partial()
                 && plan.keys().stream().allMatch(Expression.Reference.class::isInstance);
     }
 
@@ -58,6 +59,11 @@ final class MergeAggregateOperator implements Operator {
             output = mergeInput();
         }
         return output.readBatch();
+    }
+
+    @Override
+    public long countGroups() {
+        return partitions.stream().mapToLong(AggregateState::getGroupCount).sum();
     }
 
     /// Reads the whole input, and returns its groups.
@@ -75,8 +81,8 @@ final class MergeAggregateOperator implements Operator {
         try (MemoryAccount roundMemory = context.memory().openChild()) {
             List<ColumnBatch> batches = readRound(roundMemory);
             if (partitions.isEmpty()) {
-                boolean isLarge =
-                        batches.stream().mapToLong(ColumnBatch::getRowCount).sum() >= MIN_PARALLEL_ROW_COUNT;
+                boolean isLarge = !plan.keys().isEmpty()
+                        && batches.stream().mapToLong(ColumnBatch::getRowCount).sum() >= MIN_PARALLEL_ROW_COUNT;
                 Stream.generate(() -> new AggregateState(plan, context.openChild()))
                         .limit(isLarge ? PARTITION_COUNT : 1)
                         .forEach(partitions::add);
@@ -147,15 +153,9 @@ final class MergeAggregateOperator implements Operator {
     }
 
     private long[] hashKeys(ColumnBatch batch) {
-        long[] hashes = new long[batch.getRowCount()];
-        for (Expression key : plan.keys()) {
-            ColumnVector vector = batch.getVector(((Expression.Reference) key).columnIndex());
-            for (int row = 0; row < hashes.length; row++) {
-                hashes[row] = HashIndex.mixWord(
-                        hashes[row] ^ (vector.isNull(row) ? 0 : Vectors.getCanonicalDigest(vector, row)));
-            }
-        }
-        return hashes;
+        return KeyHashes.hashRows(
+                Lists.transform(plan.keys(), key -> batch.getVector(((Expression.Reference) key).columnIndex())),
+                batch.getRowCount());
     }
 
     /// The low bits select the slots of each partition's index.

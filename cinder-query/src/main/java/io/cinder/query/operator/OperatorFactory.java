@@ -6,6 +6,7 @@ import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.JoinedAggregate;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.expression.Evaluator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -19,6 +20,17 @@ import org.jspecify.annotations.Nullable;
 /// Creates the operators of a plan. Each has its own profile, and its own memory account, which closes after its last
 /// batch. One thread at a time.
 public final class OperatorFactory {
+    /// The steps above one, from the nearest.
+    private record Consumers(PlanNode step, @Nullable Consumers next) {
+        static List<PlanNode> listSteps(@Nullable Consumers first) {
+            List<PlanNode> steps = new ArrayList<>();
+            for (Consumers consumers = first; consumers != null; consumers = consumers.next()) {
+                steps.add(consumers.step());
+            }
+            return steps;
+        }
+    }
+
     private final ExecutionContext rootContext;
     private final LongSupplier nanoClock;
     private final BiFunction<PlanNode, ExecutionContext, Operator> sources;
@@ -47,15 +59,16 @@ public final class OperatorFactory {
 
     /// Blocks while it reads the inputs that are broadcast.
     public Operator createOperator(PlanNode node) {
-        return createOperator(node, rootContext);
+        return createOperator(node, rootContext, null);
     }
 
-    private Operator createOperator(PlanNode node, ExecutionContext parent) {
+    private Operator createOperator(PlanNode node, ExecutionContext parent, @Nullable Consumers consumers) {
         Operator startedInput = broadcastInputs.remove(node);
         if (startedInput != null) {
             return startedInput;
         }
-        return startStep(node instanceof PlanNode.Gather gather ? resolveBroadcasts(gather, parent) : node, parent);
+        return startStep(
+                node instanceof PlanNode.Gather gather ? resolveBroadcasts(gather, parent) : node, parent, consumers);
     }
 
     private PlanNode resolveBroadcasts(PlanNode.Gather gather, ExecutionContext parent) {
@@ -66,14 +79,14 @@ public final class OperatorFactory {
 
     private BroadcastInput startBroadcast(PlanNode.Broadcast broadcast, ExecutionContext parent) {
         var input = new BroadcastInput(
-                startStep(broadcast, parent),
+                startStep(broadcast, parent, null),
                 broadcast.getTypes(),
                 rootContext.memory().openChild());
         broadcastInputs.put(broadcast, input);
         return input;
     }
 
-    private Operator startStep(PlanNode node, ExecutionContext parent) {
+    private Operator startStep(PlanNode node, ExecutionContext parent, @Nullable Consumers consumers) {
         ExecutionContext context = rootContext
                 .openChild()
                 .withProfile(parent.profile().addChild(node))
@@ -83,7 +96,11 @@ public final class OperatorFactory {
         Operator operator = createStep(
                 node,
                 context,
-                input -> createOperator(input, context.withOutputRetained(isInputRetained(node, input, context))));
+                consumers,
+                input -> createOperator(
+                        input,
+                        context.withOutputRetained(isInputRetained(node, input, context)),
+                        new Consumers(node, consumers)));
         context.profile().addRows(0, nanoClock.getAsLong() - startNanos);
         return new ManagedOperator(operator, context);
     }
@@ -99,10 +116,17 @@ public final class OperatorFactory {
         };
     }
 
-    private Operator createStep(PlanNode node, ExecutionContext context, Function<PlanNode, Operator> inputs) {
+    private Operator createStep(
+            PlanNode node,
+            ExecutionContext context,
+            @Nullable Consumers consumers,
+            Function<PlanNode, Operator> inputs) {
         return switch (node) {
-            case PlanNode.TabletScan _, PlanNode.Gather _, PlanNode.SystemScan _, PlanNode.CachedTopGroups _ ->
-                sources.apply(node, context);
+            case PlanNode.TabletScan _,
+                    PlanNode.Gather _,
+                    PlanNode.SystemScan _,
+                    PlanNode.CachedTopGroups _,
+                    PlanNode.Exchange _ -> sources.apply(node, context);
             case PlanNode.SingleRow _ -> new SliceOperator(new ColumnBatch(List.of(), 1));
             case PlanNode.EncodedRows rows ->
                 new EncodedBatches(
@@ -120,7 +144,12 @@ public final class OperatorFactory {
                         Evaluator::projectBatch);
             case PlanNode.Aggregate aggregate
             when MergeAggregateOperator.supportsPlan(aggregate) ->
-                new MergeAggregateOperator(createAggregateInput(aggregate, inputs), aggregate, context, runInParallel);
+                createMerge(aggregate, createAggregateInput(aggregate, inputs), context, consumers);
+            case PlanNode.SelectPartition step ->
+                mapBatches(
+                        inputs.apply(step.input()),
+                        context.compileExpressions(step.keys()),
+                        (keys, batch) -> KeyHashes.selectPartition(step, keys, batch));
             case PlanNode.Aggregate step ->
                 new GroupingOperator(
                         createAggregateInput(step, inputs),
@@ -144,6 +173,22 @@ public final class OperatorFactory {
             case PlanNode.Window window -> new WindowOperator(inputs.apply(window.input()), window, context);
             case PlanNode.Shared shared -> readSharedRows(shared, inputs);
         };
+    }
+
+    private Operator createMerge(
+            PlanNode.Aggregate plan, Operator input, ExecutionContext context, @Nullable Consumers consumers) {
+        if (!(input instanceof ManagedOperator managed && managed.delegate instanceof RemoteOperator source)) {
+            return new MergeAggregateOperator(input, plan, context, runInParallel);
+        }
+        return new SpreadingAggregateOperator(
+                plan,
+                Consumers.listSteps(consumers),
+                input,
+                source,
+                context,
+                (rows, localContext) -> new MergeAggregateOperator(rows, plan, localContext, runInParallel),
+                (combining, results) -> new OperatorFactory(context, nanoClock, (_, _) -> results, runInParallel)
+                        .createOperator(combining));
     }
 
     private Operator createJoin(PlanNode.Join join, ExecutionContext context, Function<PlanNode, Operator> inputs) {
@@ -184,6 +229,7 @@ public final class OperatorFactory {
                     PlanNode.Project _,
                     PlanNode.UnionAll _,
                     PlanNode.Gather _,
+                    PlanNode.Exchange _,
                     PlanNode.Broadcast _,
                     PlanNode.EncodedRows _ -> 0;
             default -> {

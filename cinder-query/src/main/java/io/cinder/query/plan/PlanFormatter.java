@@ -42,6 +42,10 @@ public final class PlanFormatter {
                         .formatted(join.keys(), join.conditions(), join.keepsLeft(), join.keepsRight());
             case PlanNode.Shared shared -> "Shared id=" + shared.sharingId();
             case PlanNode.UnionAll _ -> "UnionAll";
+            case PlanNode.SelectPartition step ->
+                "SelectPartition keys=%s partition=%d/%d".formatted(step.keys(), step.index(), step.count());
+            case PlanNode.Exchange exchange ->
+                "Exchange tablets=" + exchange.targets().size();
             case PlanNode.Broadcast broadcast -> "Broadcast maxRows=" + broadcast.maxRowCount();
             case PlanNode.EncodedRows rows -> "BroadcastRows bytes=" + rows.getSizeBytes();
             case PlanNode.TopGroups top -> "TopGroups column=#%d limit=%d".formatted(top.columnIndex(), top.limit());

@@ -8,6 +8,7 @@ import io.cinder.core.codec.TypeId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.metadata.RowRemoval;
+import io.cinder.query.routing.ScanTarget;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.planner.ParsedQuery;
 import java.nio.ByteBuffer;
@@ -184,6 +185,16 @@ public sealed interface PlanNode {
     @TypeId(1250)
     record CachedTopGroups(PlanNode input, int columnIndex, int limit) implements PlanNode {}
 
+    /// The rows whose hash of `keys` is in one of `count` equal ranges.
+    @TypeId(1600)
+    record SelectPartition(PlanNode input, List<Expression> keys, int index, int count) implements PlanNode {}
+
+    /// A [Gather] within the fragment of a node that merges one partition of an aggregate; see [AggregatePartitions].
+    ///
+    /// @param isDivisible whether that node should fail before its groups take much of its memory
+    @TypeId(1601)
+    record Exchange(PlanNode fragment, List<ScanTarget> targets, boolean isDivisible) implements PlanNode {}
+
     /// An equality of an expression over the left input and one over the right input, which have the same encoding.
     record JoinKey(Expression left, Expression right, boolean matchesNulls) {}
 
@@ -205,6 +216,8 @@ public sealed interface PlanNode {
             case TruncateGroups truncation -> List.of(truncation.input());
             case TopRows top -> List.of(top.input());
             case Shared shared -> List.of(shared.input());
+            case SelectPartition selection -> List.of(selection.input());
+            case Exchange exchange -> List.of(exchange.fragment());
         };
     }
 
@@ -234,6 +247,9 @@ public sealed interface PlanNode {
             case TruncateGroups step ->
                 new TruncateGroups(inputs.getFirst(), step.columnIndex(), step.keptCount(), step.nodeCount());
             case Shared shared -> new Shared(inputs.getFirst(), shared.sharingId());
+            case SelectPartition step ->
+                new SelectPartition(inputs.getFirst(), step.keys(), step.index(), step.count());
+            case Exchange step -> new Exchange(inputs.getFirst(), step.targets(), step.isDivisible());
             case TopRows top ->
                 new TopRows(inputs.getFirst(), top.partitionKeys(), top.orderKeys(), top.limit(), top.partial());
         };
@@ -244,8 +260,16 @@ public sealed interface PlanNode {
             case TabletScan scan -> Lists.transform(scan.columns(), Column::type);
             case SystemScan scan -> Lists.transform(scan.columns(), Column::type);
             case SingleRow _ -> List.of();
-            case Gather _, Filter _, Sort _, Limit _, Broadcast _, TopGroups _, CachedTopGroups _, Shared _ ->
-                getInputs().getFirst().getTypes();
+            case Gather _,
+                    Filter _,
+                    Sort _,
+                    Limit _,
+                    Broadcast _,
+                    TopGroups _,
+                    CachedTopGroups _,
+                    Shared _,
+                    SelectPartition _,
+                    Exchange _ -> getInputs().getFirst().getTypes();
             case Join join ->
                 ImmutableList.copyOf(
                         Iterables.concat(join.left().getTypes(), join.right().getTypes()));

@@ -58,6 +58,8 @@ public record RowEstimator(Map<String, TableSnapshot> tables) {
                     PlanNode.TopGroups _,
                     PlanNode.CachedTopGroups _,
                     PlanNode.Shared _,
+                    PlanNode.SelectPartition _,
+                    PlanNode.Exchange _,
                     PlanNode.TruncateGroups _,
                     PlanNode.TopRows _ -> estimateStep(node.getInputs().getFirst(), scan);
             case PlanNode.Sort sort -> estimateStep(sort.input(), scan).limitRows((double) sort.limit());

@@ -79,6 +79,7 @@ public final class DistributedScan {
     private boolean hasSpoolFailed;
     private boolean allowsRepetition;
     private boolean combinesReads;
+    private long maxBufferedBytes;
     private long maxSpooledBytes = Long.MAX_VALUE;
     private Cancellable deadlineTimer = () -> {};
     private @Nullable CompletableFuture<Batches> reader;
@@ -98,6 +99,7 @@ public final class DistributedScan {
         this.config = config;
         this.memory = memory;
         this.owner = owner;
+        maxBufferedBytes = config.maxBufferedResultBytes();
         this.selector = new ReplicaSelector(router, environment, config, owner, fragment, timeout, new PageCollector());
     }
 
@@ -119,6 +121,11 @@ public final class DistributedScan {
     /// Lets small results wait for the others, for a reader that needs all rows. Call it before the first read.
     public void combineReads() {
         combinesReads = true;
+    }
+
+    /// Divides the limit of the buffer among `count` results. Call it before the first page can arrive.
+    public void shareBuffer(int count) {
+        maxBufferedBytes = config.maxBufferedResultBytes() / count;
     }
 
     /// Streams the rest of a tablet once its spool exceeds `sizeBytes`. Call it before the first read.
@@ -147,7 +154,14 @@ public final class DistributedScan {
 
     void start(List<ScanTarget> targets) {
         owner.addUnfinishedScans(targets.isEmpty() ? 0 : 1);
-        selector.start(targets);
+        selector.start(targets, /* startsSplit= */ false);
+    }
+
+    /// Like [#start], with one request for each tablet, whose results share one buffer.
+    void startSplit(List<ScanTarget> targets) {
+        owner.addUnfinishedScans(1);
+        shareBuffer(ReplicaSelector.MAX_READ_AHEAD_TABLET_COUNT);
+        selector.start(targets, /* startsSplit= */ true);
     }
 
     /// Composed futures would form a chain with the length of the result.
@@ -227,7 +241,7 @@ public final class DistributedScan {
 
     private boolean fitsBuffer(ScanAttempt attempt) {
         long sizeBytes = selector.isCombined() ? bufferedBytes : attempt.scan.getBufferedBytes();
-        return sizeBytes <= (selector.isCombined() ? config.maxCombinedResultBytes() : config.maxBufferedResultBytes())
+        return sizeBytes <= (selector.isCombined() ? config.maxCombinedResultBytes() : maxBufferedBytes)
                 && (bufferedBytes <= config.windowBytes() || memory.hasSpareBytes());
     }
 

@@ -31,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
 final class ReplicaSelector {
     /// The tablets of a split scan that may be requested but unread. Four nodes produce rows faster than a client
     /// reads.
-    private static final int MAX_READ_AHEAD_TABLET_COUNT = 4;
+    static final int MAX_READ_AHEAD_TABLET_COUNT = 4;
 
     private static final String FIRST_REASON = "first";
     private static final int REFUSALS_PER_DELAY = 4;
@@ -73,6 +73,9 @@ final class ReplicaSelector {
     /// Whether the scan is short and has one tablet.
     private boolean isNarrow;
 
+    /// Whether the scan is that of a reducer. It gets no hedge, which would repeat the scans of all tablets.
+    private boolean isReducer;
+
     private boolean isSplit;
 
     /// Whether the scan is split, and waits for its turn.
@@ -100,8 +103,9 @@ final class ReplicaSelector {
         this.attempts = new HedgedAttempts<>(scheduler);
     }
 
-    void start(List<ScanTarget> targets) {
-        isNarrow = targets.size() == 1 && !owner.getPriority().isLong();
+    void start(List<ScanTarget> targets, boolean startsSplit) {
+        isReducer = targets.size() == 1 && targets.getFirst().isReducer();
+        isNarrow = targets.size() == 1 && !isReducer && !owner.getPriority().isLong();
         if (isNarrow) {
             List<NodeId> nodeIds = targets.getFirst().nodeIds();
             nodeCount = nodeIds.size();
@@ -120,7 +124,9 @@ final class ReplicaSelector {
         }
         unacceptedTabletCount = tablets.size();
         unreadTabletCount = tablets.size();
-        if (hasUnacceptedTablets() && mayStream()) {
+        if (startsSplit) {
+            splitScan();
+        } else if (hasUnacceptedTablets() && mayStream()) {
             router.getStartGate().enterScan(this, owner.getQueryId(), this::sendFirstAttempts);
         } else {
             sendFirstAttempts();
@@ -145,7 +151,7 @@ final class ReplicaSelector {
         sendAttempts(assignments, FIRST_REASON);
         Map<NodeId, List<ScanTablet>> movedTablets = new TreeMap<>();
         for (ScanTablet tablet : tablets) {
-            if (!isStopped && !tablet.hasAttemptOn(tablet.getPreferredNodeId())) {
+            if (!isStopped && !isReducer && !tablet.hasAttemptOn(tablet.getPreferredNodeId())) {
                 movedTablets
                         .computeIfAbsent(tablet.getPreferredNodeId(), _ -> new ArrayList<>())
                         .add(tablet);
@@ -403,7 +409,7 @@ final class ReplicaSelector {
                 environment.random().nextLong(),
                 router.getClusterEpoch(),
                 fragment,
-                List.copyOf(Lists.transform(assigned, ScanTablet::getVersion)),
+                isReducer ? List.of() : List.copyOf(Lists.transform(assigned, ScanTablet::getVersion)),
                 getRemainingTime(),
                 firstPageBytes,
                 owner.getQueryId(),
@@ -454,10 +460,10 @@ final class ReplicaSelector {
     }
 
     private void scheduleHedge(Duration delay) {
-        if (!isStopped && hasUnacceptedTablets()) {
-            attempts.scheduleHedge(delay, () -> sendHedges(delay, 0));
-        } else {
+        if (isStopped || !hasUnacceptedTablets()) {
             attempts.discardAll();
+        } else if (!isReducer) {
+            attempts.scheduleHedge(delay, () -> sendHedges(delay, 0));
         }
     }
 

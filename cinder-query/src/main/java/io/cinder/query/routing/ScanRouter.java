@@ -23,24 +23,33 @@ import io.cinder.query.CpuMeter;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
+import io.cinder.query.scan.RemoteRows;
 import io.cinder.query.scan.ScanPriority;
 import io.cinder.query.scan.ScanRequest;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /// Starts distributed scans, and tells them which nodes to avoid. Event loop.
 public final class ScanRouter {
     /// About 5 MB on 240 nodes. The queries of further users ask for backlogs more often.
     private static final int MAX_TRACKED_USER_COUNT = 256;
+
+    private static final int REDUCER_CANDIDATE_COUNT = 3;
 
     private final Environment environment;
     private final int clusterEpoch;
@@ -106,6 +115,47 @@ public final class ScanRouter {
         }
         scan.start(targets);
         return scan;
+    }
+
+    /// Starts the scans of a reducer. They go tablet by tablet, because all reducers read the same nodes at once.
+    public RemoteRows startExchange(
+            PlanNode.Exchange exchange, ScanRequest.Start request, MemoryAccount memory, CpuMeter cpuMeter) {
+        ScanPriority priority = request.getPriority();
+        var owner = new ScanOwner(
+                new ScanPriority(
+                        priority.user(),
+                        Math.max(priority.expectedNanos(), ScanPriority.MAX_SHORT_NANOS + 1),
+                        priority.startEpochMicros()),
+                cpuMeter);
+        MemoryAccount ownMemory = memory.openChild();
+        var scan = new DistributedScan(
+                this, environment, config, ownMemory.openChild(), owner, exchange.fragment(), request.timeout());
+        tableIdsByScan.put(scan, exchange.targets().getFirst().tableId());
+        scan.startSplit(exchange.targets());
+        return new ExchangeRows(exchange, scan, memory, ownMemory);
+    }
+
+    /// Any thread may call this.
+    public List<NodeId> listHealthyNodes() {
+        return metadata.getCachedNodes().stream()
+                .map(NodeDescriptor::getId)
+                .filter(peerHealth::isHealthy)
+                .toList();
+    }
+
+    /// Returns a node for one of the concurrent reducers of a query, and others that can replace it. Any thread may
+    /// call
+    /// this.
+    public ScanTarget chooseReducer(TableId tableId, ScanOwner owner, int slotIndex) {
+        List<NodeId> nodeIds = metadata.getCachedNodes().stream()
+                .map(NodeDescriptor::getId)
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(nodeIds, new SplittableRandom(owner.getQueryId()));
+        Set<NodeId> healthyIds = Set.copyOf(listHealthyNodes());
+        nodeIds.sort(Comparator.comparing(nodeId -> !healthyIds.contains(nodeId)));
+        Collections.rotate(nodeIds.subList(0, Math.min(healthyIds.size(), nodeIds.size())), -slotIndex);
+        return ScanTarget.ofReducer(
+                tableId, List.copyOf(nodeIds.subList(0, Math.min(REDUCER_CANDIDATE_COUNT, nodeIds.size()))));
     }
 
     /// Returns a function that counts how many of the currently open scans of some tables may have temporary files.

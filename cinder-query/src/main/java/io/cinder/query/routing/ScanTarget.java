@@ -24,6 +24,17 @@ public record ScanTarget(
         @Nullable ViewSnapshot viewSnapshot) {
     private static final long[] ALL_VERSIONS = {};
 
+    private static final TabletId NO_TABLET = new TabletId(0);
+
+    /// Returns the target of a fragment that reads only other nodes, and that any of `nodeIds` can run.
+    static ScanTarget ofReducer(TableId tableId, List<NodeId> nodeIds) {
+        return new ScanTarget(tableId, NO_TABLET, -1, nodeIds, false);
+    }
+
+    boolean isReducer() {
+        return version < 0;
+    }
+
     public ScanTarget(
             TableId tableId, TabletId tabletId, long version, List<NodeId> nodeIds, boolean excludesOwnBucket) {
         this(tableId, tabletId, version, nodeIds, excludesOwnBucket, ALL_VERSIONS, null);

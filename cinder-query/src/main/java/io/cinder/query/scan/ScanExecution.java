@@ -66,6 +66,7 @@ final class ScanExecution {
     private final Queue<ByteBuffer> unsentBatches = new ArrayDeque<>();
     private long unsentBytes;
     private @Nullable RowGroupQueue rowGroups;
+    private @Nullable RemoteRows remoteRows;
     private @Nullable Cancellable doublingTimer;
     private CompletableFuture<Page> currentPage = new CompletableFuture<>();
     private int pageIndex;
@@ -90,19 +91,27 @@ final class ScanExecution {
         this.executionId = environment.random().nextLong();
     }
 
-    CompletableFuture<Page> start(ChunkCache cache, DeleteCache deletes) {
+    CompletableFuture<Page> start(RemoteRows.Factory exchanges, ChunkCache cache, DeleteCache deletes) {
         currentPage = deletes.loadDeletes(
                         PlanNode.Gather.findScan(request.fragment()).removals(), environment.scheduler())
-                .thenCompose(storedDeletes -> openTablets(cache, storedDeletes));
+                .thenCompose(storedDeletes -> openTablets(exchanges, cache, storedDeletes));
         return currentPage;
     }
 
-    private CompletableFuture<Page> openTablets(ChunkCache cache, RemovalList storedDeletes) {
+    private CompletableFuture<Page> openTablets(
+            RemoteRows.Factory exchanges, ChunkCache cache, RemovalList storedDeletes) {
         checkOpen();
         return snapshots.openSnapshots(environment.scheduler(), request).thenCompose(tablets -> {
             checkOpen();
             startNanos = environment.scheduler().getNanoTime();
             reserveBroadcastRows();
+            for (PlanNode step :
+                    request.tablets().isEmpty() ? request.fragment().listSteps() : List.<PlanNode>of()) {
+                if (step instanceof PlanNode.Exchange exchange) {
+                    remoteRows = exchanges.startExchange(exchange, request, memory, cpuMeter);
+                }
+            }
+
             rowGroups = new RowGroupQueue(
                     tablets,
                     workers.getNodeWorkers(),
@@ -140,6 +149,9 @@ final class ScanExecution {
     void close() {
         isClosed = true;
         cancelDoubling();
+        if (remoteRows != null) {
+            remoteRows.close();
+        }
         if (rowGroups == null) {
             // A purge must not wait for a replica that is still catching up.
             snapshots.close();
@@ -251,6 +263,7 @@ final class ScanExecution {
         return new ScanTask(
                 request.fragment(),
                 requireNonNull(rowGroups),
+                remoteRows,
                 new ExecutionContext(
                         memory,
                         this::checkOpen,
@@ -265,6 +278,18 @@ final class ScanExecution {
     }
 
     private void runTimeSlice(ScanTask task, int maxPageBytes, TaskRun run) {
+        if (remoteRows == null) {
+            submitTimeSlice(task, maxPageBytes, run);
+        } else {
+            Futures.addCallback(
+                    remoteRows.awaitRows(),
+                    environment.scheduler(),
+                    _ -> submitTimeSlice(task, maxPageBytes, run),
+                    run.result::completeExceptionally);
+        }
+    }
+
+    private void submitTimeSlice(ScanTask task, int maxPageBytes, TaskRun run) {
         // The tasks fill one page together. A page for each would multiply the memory of a stream by their number.
         int sliceBytes = Math.max(maxPageBytes / tasks.size(), Math.min(maxPageBytes, MIN_SLICE_BYTES));
         var work = new SliceWork<List<ByteBuffer>>(

@@ -63,7 +63,7 @@ public sealed interface ScanRequest extends Message {
             @Nullable ScanPriority priority,
             boolean isRedirectable)
             implements ScanRequest, Request<Page> {
-        ScanPriority getPriority() {
+        public ScanPriority getPriority() {
             return requireNonNullElse(priority, ScanPriority.DEFAULT);
         }
     }

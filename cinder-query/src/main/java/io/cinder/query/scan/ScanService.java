@@ -86,11 +86,11 @@ public final class ScanService {
         environment.scheduler().schedule(CACHE_EVICTION_INTERVAL, this::evictIdleTablets);
     }
 
-    public void start(Rpc rpc) {
+    public void start(Rpc rpc, RemoteRows.Factory exchanges) {
         evictIdleTablets();
         rpc.registerHandler(
                 ScanRequest.GetBacklog.class, request -> CompletableFuture.completedFuture(getBacklog(request.user())));
-        rpc.registerHandler(ScanRequest.Start.class, this::startScan);
+        rpc.registerHandler(ScanRequest.Start.class, request -> startScan(request, exchanges));
         rpc.registerHandler(ScanRequest.Continue.class, this::continueScan);
         rpc.registerReceiver(ScanRequest.Close.class, (_, message) -> closeScan(message.scanId()));
         rpc.registerReceiver(ScanRequest.Renew.class, (_, message) -> renewLease(message.scanId()));
@@ -106,7 +106,7 @@ public final class ScanService {
         return scans.values().stream().map(scan -> scan.execution().getUsage()).toList();
     }
 
-    private CompletableFuture<Page> startScan(ScanRequest.Start request) {
+    private CompletableFuture<Page> startScan(ScanRequest.Start request, RemoteRows.Factory exchanges) {
         if (request.clusterEpoch() != clusterEpoch) {
             return CompletableFuture.failedFuture(new CinderException(
                     ErrorCode.VERSION_NOT_AVAILABLE,
@@ -140,7 +140,7 @@ public final class ScanService {
                 execution,
                 environment.scheduler().getNanoTime() + request.timeout().toNanos());
         openScanCount.inc();
-        return closeAfterLastPage(request.scanId(), execution.start(cache, deletes));
+        return closeAfterLastPage(request.scanId(), execution.start(exchanges, cache, deletes));
     }
 
     private CompletableFuture<Page> continueScan(ScanRequest.Continue request) {

@@ -27,10 +27,12 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /// Runs a fragment over the row groups that it takes from a scan's queue. One thread at a time.
 final class ScanTask {
     private final RowGroupQueue rowGroups;
+    private final @Nullable RemoteRows remoteRows;
     private final LongSupplier nanoClock;
     private final MemoryAccount memory;
     private final StepProfile profile;
@@ -40,7 +42,13 @@ final class ScanTask {
     private RowGroupQueue.Cursor cursor;
     private boolean isFinished;
 
-    ScanTask(PlanNode fragment, RowGroupQueue rowGroups, ExecutionContext context, LongSupplier nanoClock) {
+    ScanTask(
+            PlanNode fragment,
+            RowGroupQueue rowGroups,
+            @Nullable RemoteRows remoteRows,
+            ExecutionContext context,
+            LongSupplier nanoClock) {
+        this.remoteRows = remoteRows;
         this.rowGroups = rowGroups;
         this.nanoClock = nanoClock;
         cursor = rowGroups.openCursor();
@@ -90,6 +98,9 @@ final class ScanTask {
     }
 
     private Operator openSource(PlanNode source, ExecutionContext context) {
+        if (source instanceof PlanNode.Exchange) {
+            return requireNonNull(remoteRows).openOperator(context);
+        }
         if (!(source instanceof PlanNode.CachedTopGroups top)) {
             var scan = (PlanNode.TabletScan) source;
             var stored = new TabletScanOperator(scan, cursor, context);
