@@ -1,6 +1,7 @@
 package io.cinder.query;
 
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.id.TableId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,9 @@ public interface QueryResult extends AutoCloseable {
 
     /// Returns the log index of the snapshot, or 0 if the query reads no stored table.
     long getSnapshotIndex();
+
+    /// Returns the materialized views that the plan reads.
+    List<TableId> listViewIds();
 
     /// Returns the usage of this node and of finished scans. Any thread may call this.
     QueryUsage getUsage();

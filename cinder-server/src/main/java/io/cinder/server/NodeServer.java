@@ -53,6 +53,7 @@ import io.cinder.server.sql.DdlExecutor;
 import io.cinder.server.sql.IgnoredHints;
 import io.cinder.server.sql.InformationSchema;
 import io.cinder.server.sql.NodeExecutor;
+import io.cinder.server.sql.QueryActivityRoutes;
 import io.cinder.server.sql.QueryExecutor;
 import io.cinder.server.sql.RecycleBinExecutor;
 import io.cinder.server.sql.RequestTokens;
@@ -280,6 +281,8 @@ public final class NodeServer {
         new SqlRoutes(statements, process.createOnEventLoop(() -> new RequestTokens(node, options.name)))
                 .registerRoutes(router);
         new StorageRoutes(process.environment.scheduler(), storage).registerRoutes(router);
+        process.createOnEventLoop(() -> new QueryActivityRoutes(node, statements.getStatistics()))
+                .registerRoutes(router);
         new StatusRoutes(process, this::findUnavailableReason).registerRoutes(router);
     }
 

@@ -58,6 +58,9 @@ public enum Feature {
     /// A repository's `drops/`, and `dropCount` in backup jobs, their tasks and their files.
     SNAPSHOT_DROPS(FeatureLevel.LEVEL_4, "DROP SNAPSHOT, or a backup into a repository that has had one,"),
 
+    /// The message `QueryActivityRoutes.ReadActivity`.
+    QUERY_STATISTICS(FeatureLevel.LEVEL_4, "The list of recent queries"),
+
     /// Writes that belong to the transaction of a SQL session: `GetClosedTransactions` and `CommitWithDeletes`.
     SQL_TRANSACTIONS(FeatureLevel.LEVEL_4, "A write in a SQL transaction"),
 

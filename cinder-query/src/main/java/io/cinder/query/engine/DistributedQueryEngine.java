@@ -147,6 +147,7 @@ public final class DistributedQueryEngine implements QueryEngine {
                 .name("cinder_query_duration_seconds")
                 .help("Time from planning until the result is closed")
                 .classicOnly()
+                .classicExponentialUpperBounds(0.001, 2, 18)
                 .withoutExemplars()
                 .register(registry);
         GaugeWithCallback.builder()
@@ -362,7 +363,8 @@ public final class DistributedQueryEngine implements QueryEngine {
                         template.getColumns(),
                         snapshot.logIndex(),
                         List.of(plan),
-                        template.listViews().isEmpty() ? null : tablePlan,
+                        template.listViewIds(),
+                        tablePlan,
                         resources,
                         ticket,
                         arbiter);
@@ -431,7 +433,8 @@ public final class DistributedQueryEngine implements QueryEngine {
                 mode == ParsedQuery.Mode.EXECUTE ? planner.describeColumns(root) : PlanExplainer.COLUMNS,
                 resolved.snapshotIndex(),
                 plans,
-                planner.getViews().hasUsedView() ? createPlan.apply(planner::createTablePlan) : null,
+                planner.getViews().listUsedViewIds(),
+                createPlan.apply(planner::createTablePlan),
                 resources,
                 ticket,
                 arbiter);

@@ -7,6 +7,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.cinder.core.id.NodeId;
 import io.cinder.query.QuerySession;
+import io.cinder.query.QueryShapes;
 import io.cinder.query.scan.ScanConfig;
 import io.cinder.query.scan.ScanPriority;
 import java.util.List;
@@ -58,20 +59,7 @@ final class QueryHistory {
             .build(CacheLoader.from(() -> new AtomicReference<>(Estimate.UNKNOWN)));
 
     static Shape computeShape(String sql, QuerySession session) {
-        long hash = 0;
-        boolean isInString = false;
-        boolean isInName = false;
-        for (int index = 0; index < sql.length(); index++) {
-            char character = sql.charAt(index);
-            isInString ^= character == '\'';
-            boolean isDigit = character >= '0' && character <= '9';
-            isInName = (isInName && isDigit) || character == '_' || Character.isLetter(character);
-            // Without commas and spaces, lists of any length have one shape.
-            if (!isInString && (isInName || !isDigit) && ", '".indexOf(character) < 0) {
-                hash = hash * 1_000_003 + character;
-            }
-        }
-        return new Shape(session.user(), session.database(), hash);
+        return new Shape(session.user(), session.database(), QueryShapes.hashShape(sql));
     }
 
     Estimate getEstimate(Shape shape) {

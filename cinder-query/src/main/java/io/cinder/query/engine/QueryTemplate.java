@@ -9,7 +9,6 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
-import io.cinder.protocol.metadata.MaterializedView;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.query.QuerySession;
 import io.cinder.query.ResultColumn;
@@ -297,8 +296,8 @@ final class QueryTemplate {
     }
 
     /// Returns the view that the plan reads, or none.
-    List<MaterializedView> listViews() {
-        return view == null ? List.of() : List.of(view.getView());
+    List<TableId> listViewIds() {
+        return tableIds.subList(1, tableIds.size());
     }
 
     /// Returns whether an event loop may run the steps of the receiving node on a small input.

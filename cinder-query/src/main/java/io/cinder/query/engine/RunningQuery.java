@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TableId;
 import io.cinder.query.QueryResult;
 import io.cinder.query.QueryUsage;
 import io.cinder.query.ResultColumn;
@@ -48,7 +49,8 @@ final class RunningQuery implements QueryResult {
     private final List<ResultColumn> columns;
     private final long snapshotIndex;
     private final Queue<Plan> plans;
-    private @Nullable Plan baseTablePlan;
+    private List<TableId> viewIds;
+    private final Plan baseTablePlan;
     private final MemoryAccount encodingMemory;
     private final QueryResources resources;
     private final OverloadControl.Ticket ticket;
@@ -61,12 +63,13 @@ final class RunningQuery implements QueryResult {
     private boolean isClosed;
 
     /// @param plans each runs if the one before it lacks memory
-    /// @param baseTablePlan replaces them if they cannot read a materialized view; null if they read none
+    /// @param baseTablePlan replaces them if they cannot read one of `viewIds`
     RunningQuery(
             List<ResultColumn> columns,
             long snapshotIndex,
             List<Plan> plans,
-            @Nullable Plan baseTablePlan,
+            List<TableId> viewIds,
+            Plan baseTablePlan,
             QueryResources resources,
             OverloadControl.Ticket ticket,
             MemoryArbiter arbiter) {
@@ -74,6 +77,7 @@ final class RunningQuery implements QueryResult {
         this.columns = columns;
         this.snapshotIndex = snapshotIndex;
         this.plans = new ArrayDeque<>(plans);
+        this.viewIds = viewIds;
         this.baseTablePlan = baseTablePlan;
         this.encodingMemory = resources.getMemory().openChild();
         this.resources = resources;
@@ -91,6 +95,11 @@ final class RunningQuery implements QueryResult {
     @Override
     public long getSnapshotIndex() {
         return snapshotIndex;
+    }
+
+    @Override
+    public List<TableId> listViewIds() {
+        return viewIds;
     }
 
     @Override
@@ -202,13 +211,13 @@ final class RunningQuery implements QueryResult {
         try {
             return runPlans(isRestart);
         } catch (CinderException failure) {
-            if (baseTablePlan == null || !ViewRewriter.canBaseTableHelp(failure)) {
+            if (viewIds.isEmpty() || !ViewRewriter.canBaseTableHelp(failure)) {
                 throw failure;
             }
             discardExecution();
             plans.clear();
             plans.add(baseTablePlan);
-            baseTablePlan = null;
+            viewIds = List.of();
             return runPlans(isRestart);
         }
     }

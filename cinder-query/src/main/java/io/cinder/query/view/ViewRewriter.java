@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCategory;
+import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
@@ -79,12 +80,11 @@ public final class ViewRewriter {
         };
     }
 
-    public boolean hasUsedView() {
-        return !usedCandidates.isEmpty();
-    }
-
-    public List<MaterializedView> listUsedViews() {
-        return usedCandidates.stream().map(candidate -> candidate.view().view()).toList();
+    public List<TableId> listUsedViewIds() {
+        return usedCandidates.stream()
+                .map(candidate -> candidate.view().view().id())
+                .distinct()
+                .toList();
     }
 
     /// Returns nothing unless the plans have read one view once, and no base rows beside it.

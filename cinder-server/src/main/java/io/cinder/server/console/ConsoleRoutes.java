@@ -16,6 +16,7 @@ public final class ConsoleRoutes {
             "listings.js",
             "main.js",
             "overview.js",
+            "queries.js",
             "rates.js",
             "sql.js");
     /// Requiring Trusted Types without defining a policy makes every assignment of markup to the DOM fail.

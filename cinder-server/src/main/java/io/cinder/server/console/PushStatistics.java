@@ -17,7 +17,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/// `GET /api/push_statistics`: the push counters of all nodes, from which the console derives rates. Thread-safe.
+/// `GET /api/push_statistics`: the push and query counters of all nodes, from which the console derives rates.
+/// Thread-safe.
 public final class PushStatistics {
     /// Shorter than the console's refresh interval, so that a paused node does not hold up the plots.
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -31,7 +32,12 @@ public final class PushStatistics {
     /// @param incarnation changes when the counters restart from 0
     /// @param durationBuckets not cumulative; the last one has an infinite bound
     record Counters(
-            long incarnation, Map<String, Long> pushesByOutcome, long loadedBytes, List<Bucket> durationBuckets) {}
+            long incarnation,
+            Map<String, Long> pushesByOutcome,
+            long loadedBytes,
+            List<Bucket> durationBuckets,
+            Map<String, Long> queriesByOutcome,
+            List<Bucket> queryDurationBuckets) {}
 
     record Bucket(double upperBoundSeconds, long count) {}
 
@@ -53,15 +59,27 @@ public final class PushStatistics {
     }
 
     private Counters readCounters() {
-        Map<String, Long> pushesByOutcome = new TreeMap<>();
-        streamPoints("cinder_pushes", CounterDataPointSnapshot.class)
-                .forEach(point -> pushesByOutcome.put(point.getLabels().getValue(0), (long) point.getValue()));
-        List<Bucket> buckets = streamPoints("cinder_push_duration_seconds", HistogramDataPointSnapshot.class)
+        return new Counters(
+                node.incarnation().number(),
+                readOutcomes("cinder_pushes"),
+                readCounter("cinder_push_loaded_bytes"),
+                readBuckets("cinder_push_duration_seconds"),
+                readOutcomes("cinder_queries"),
+                readBuckets("cinder_query_duration_seconds"));
+    }
+
+    private Map<String, Long> readOutcomes(String metricName) {
+        Map<String, Long> countsByOutcome = new TreeMap<>();
+        streamPoints(metricName, CounterDataPointSnapshot.class)
+                .forEach(point -> countsByOutcome.put(point.getLabels().getValue(0), (long) point.getValue()));
+        return countsByOutcome;
+    }
+
+    private List<Bucket> readBuckets(String metricName) {
+        return streamPoints(metricName, HistogramDataPointSnapshot.class)
                 .flatMap(point -> point.getClassicBuckets().stream())
                 .map(bucket -> new Bucket(bucket.getUpperBound(), bucket.getCount()))
                 .toList();
-        return new Counters(
-                node.incarnation().number(), pushesByOutcome, readCounter("cinder_push_loaded_bytes"), buckets);
     }
 
     private long readCounter(String metricName) {

@@ -56,8 +56,11 @@ public final class ClusterSessions {
         }
 
         boolean canAccess(SessionStatus session) {
-            return isAdministrator
-                    || (userName.equals(session.userName()) && creationIndex == session.userCreationIndex());
+            return canAccess(session.userName(), session.userCreationIndex());
+        }
+
+        boolean canAccess(String ownerName, long ownerCreationIndex) {
+            return isAdministrator || (userName.equals(ownerName) && creationIndex == ownerCreationIndex);
         }
     }
 

@@ -33,6 +33,9 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
 
     @Override
     public StatementResult executeStatement(QueryStatement statement, StatementContext context) {
+        if (!statement.isExplain()) {
+            context.markQuery();
+        }
         return createRows(openResult(statement, context, false, Set.of()), context);
     }
 
@@ -45,6 +48,7 @@ public final class QueryExecutor implements StatementExecutor<QueryStatement> {
     }
 
     static StatementResult finishQuery(StartedQuery query, StatementContext context) {
+        context.markQuery();
         return createRows(attachResult(query.takeResult(), context), context);
     }
 

@@ -3,6 +3,7 @@ package io.cinder.server.sql;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TableId;
 import io.cinder.query.QueryResult;
 import io.cinder.query.QueryUsage;
 import io.cinder.query.ResultColumn;
@@ -21,6 +22,11 @@ record RedactedResult(QueryResult result) implements QueryResult {
     @Override
     public long getSnapshotIndex() {
         return result.getSnapshotIndex();
+    }
+
+    @Override
+    public List<TableId> listViewIds() {
+        return result.listViewIds();
     }
 
     @Override

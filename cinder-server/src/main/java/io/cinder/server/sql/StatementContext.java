@@ -67,6 +67,7 @@ public final class StatementContext {
     private SqlHints hints = SqlHints.NONE;
     private @Nullable TokenCursor tokens;
     private boolean isWellFormed;
+    private boolean isQuery;
     private boolean columnsOnly;
     private @Nullable Instant fixedTime;
     private boolean changeRequested;
@@ -219,6 +220,20 @@ public final class StatementContext {
 
     public String getSql() {
         return sql;
+    }
+
+    /// Marks a `SELECT` whose rows go to its client.
+    void markQuery() {
+        isQuery = !columnsOnly;
+    }
+
+    boolean isQuery() {
+        return isQuery;
+    }
+
+    List<TableId> listViewIds() {
+        QueryResult query = lastQuery;
+        return query == null ? List.of() : query.listViewIds();
     }
 
     void setLastQuery(QueryResult query) {

@@ -1,12 +1,15 @@
 package io.cinder.server.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Utf8;
 import com.google.common.collect.Iterators;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.user.UserAccount;
+import io.cinder.query.QueryShapes;
 import io.cinder.query.ResultColumn;
 import io.cinder.query.StartedQuery;
 import io.cinder.server.memory.ListingMemory;
@@ -48,6 +51,7 @@ public final class StatementService {
     private final Counter statementCounter;
     private final CounterDataPoint successCount;
     private final QueryExecutor queries;
+    private final QueryStatistics statistics;
 
     /// A query that runs without a thread until its completion.
     public final class StartedStatement {
@@ -95,6 +99,7 @@ public final class StatementService {
             QueryExecutor queries,
             PrometheusRegistry registry) {
         this.queries = queries;
+        this.statistics = new QueryStatistics(System::nanoTime, registry);
         this.slowQueries = slowQueries;
         this.tokenBudget = tokenBudget;
         this.node = node;
@@ -111,6 +116,10 @@ public final class StatementService {
     /// Adds a family of statements. The first family whose parser accepts a statement runs it.
     public <S> void registerFamily(StatementParser<S> parser, StatementExecutor<S> executor) {
         families.add(new Family<>(parser, executor));
+    }
+
+    public QueryStatistics getStatistics() {
+        return statistics;
     }
 
     public SessionRegistry getSessions() {
@@ -234,9 +243,28 @@ public final class StatementService {
             if (context.isWellFormed()) {
                 slowQueries.recordStatement(session, context::getTokens, outcome);
             }
+            if (context.isQuery()) {
+                recordQuery(context, outcome);
+            }
             session.setRunningStatement(null);
             context.runCleanupActions();
         }
+    }
+
+    private void recordQuery(StatementContext context, String outcome) {
+        UserAccount account = context.getAccount();
+        long shapeHash = QueryShapes.hashShape(context.getSql());
+        statistics.recordQuery(
+                new QueryStatistics.Statement(
+                        account.name(),
+                        account.creationIndex(),
+                        requireNonNullElse(context.findDatabaseName(), ""),
+                        shapeHash),
+                outcome,
+                context.getUsage().cpuNanos(),
+                context.getSession().getStateDuration().toNanos(),
+                context.listViewIds(),
+                () -> StatementExcerpts.formatEndedStatement(context.getTokens()));
     }
 
     private StatementResult dispatchStatement(TokenCursor tokens, StatementContext context) {

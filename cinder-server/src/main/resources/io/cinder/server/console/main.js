@@ -6,7 +6,8 @@ import { showHealth, showOutage } from './health.js';
 import { describeLabel } from './labels.js';
 import { listFileLoads, listLoads, listRoutineLoads, listStatements, listTables } from './listings.js';
 import { showCluster } from './overview.js';
-import { plotCommits, plotPushes } from './rates.js';
+import { listQueryStatements, listQueryUsers, listViews, refreshActivity } from './queries.js';
+import { plotCommits, plotNodeCounters } from './rates.js';
 import { submitStatement } from './sql.js';
 
 const STATUS_INTERVAL_MILLIS = 2000;
@@ -23,12 +24,15 @@ let search = null;
 const DATABASE_LISTINGS = {
   'tables': (database) => listTables(database, getText('table-prefix')),
   'label-result': (database) => (searchedLabel === '' ? [] : describeLabel(database, searchedLabel)),
+  'views': listViews,
   'file-loads': listFileLoads,
   'routine-loads': listRoutineLoads,
 };
 const LISTINGS = {
   'loads': () => listLoads({ prefix: getText('load-prefix'), failedOnly: getElement('failed-only').checked, search }),
   'statements': listStatements,
+  'query-users': listQueryUsers,
+  'query-statements': listQueryStatements,
   ...DATABASE_LISTINGS,
 };
 
@@ -45,7 +49,7 @@ async function openConsole() {
     getElement('console').hidden = false;
     getElement('session').hidden = false;
     startPolling(refreshStatus, STATUS_INTERVAL_MILLIS);
-    startPolling(refreshPushes, STATUS_INTERVAL_MILLIS);
+    startPolling(refreshNodeCounters, STATUS_INTERVAL_MILLIS);
     startPolling(refreshListings, LISTING_INTERVAL_MILLIS);
   }
   return [];
@@ -71,13 +75,14 @@ async function refreshStatus() {
 }
 
 /** A failure leaves a gap in the plot, and `refreshStatus` reports its cause. */
-async function refreshPushes() {
-  plotPushes(await fetchJson('/api/push_statistics').then((body) => body.responsesByNodeName, () => ({})));
+async function refreshNodeCounters() {
+  plotNodeCounters(await fetchJson('/api/push_statistics').then((body) => body.responsesByNodeName, () => ({})));
 }
 
 /** Sends one request at a time: a browser has six connections to a host, and the status must not wait for one. */
 async function refreshListings() {
   await renderContent('database-error', () => refreshDatabases().then(() => []));
+  await refreshActivity();
   for (const id of Object.keys(LISTINGS)) {
     await refreshListing(id);
   }

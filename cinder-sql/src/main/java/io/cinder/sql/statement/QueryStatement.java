@@ -16,7 +16,7 @@ public record QueryStatement(String sql) {
         return Optional.of(new QueryStatement(prefix + tokens.takeRemainingText()));
     }
 
-    boolean isExplain() {
+    public boolean isExplain() {
         return sql.startsWith("EXPLAIN");
     }
 }

@@ -16,9 +16,11 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -127,6 +129,48 @@ class ConsoleTest {
             page.getElement("run").click();
             assertThat(page.waitForText("sql-result", "0 rows affected")).doesNotContain("already run");
         }
+    }
+
+    @Test
+    void showsQueriesOfAllNodesAndUseOfViews(TestCluster cluster) {
+        String database = cluster.createDatabase(
+                CREATE_NOTES,
+                "INSERT INTO notes VALUES (1, 'a')",
+                "CREATE MATERIALIZED VIEW counts AS SELECT note, COUNT(*) FROM notes GROUP BY note");
+        String user = "reader_" + database;
+        cluster.getClient().executeStatement(database, "CREATE USER %s IDENTIFIED BY 'long-password'".formatted(user));
+        cluster.getClient().executeStatement(database, "GRANT SELECT ON %s.notes TO %s".formatted(database, user));
+        Waits.waitUntil(
+                "the view is complete",
+                TestCluster.TIMEOUT,
+                () -> cluster.queryRows(database, "SHOW MATERIALIZED VIEWS")
+                        .getFirst()
+                        .contains("COMPLETE"));
+        cluster.queryRows(database, "SELECT COUNT(*) AS of_root FROM notes");
+        String authorization = "Basic " + Base64.getEncoder().encodeToString((user + ":long-password").getBytes(UTF_8));
+        for (int index = 0; index < 12; index++) {
+            String sql = index == 0
+                    ? "SELECT missing FROM notes"
+                    : "SELECT COUNT(*) FROM notes WHERE note = 'private-%d'".formatted(index);
+            cluster.sendRequest(index % 4, RawRequest.ofSql(database, sql).withHeader("Authorization", authorization));
+        }
+
+        page.signIn(cluster.getNodes().getFirst(), user, "long-password");
+        page.selectDatabase(database);
+
+        assertThat(page.waitForText(
+                        "query-statements",
+                        "SELECT COUNT(*) FROM notes WHERE note = ? %s %s 11 0 0".formatted(user, database)))
+                .contains("SELECT missing FROM notes %s %s 1 0 1".formatted(user, database))
+                .doesNotContain("private", "of_root");
+        assertThat(page.waitForText("query-users", user)).doesNotContain("root");
+        assertThat(page.waitForText("views", "counts notes COMPLETE")).containsPattern("B 11 SELECT note");
+        Waits.waitUntil("the chart shows failures", TestCluster.TIMEOUT, () -> {
+            cluster.sendRequest(1, RawRequest.ofSql(database, "SELECT missing FROM notes"));
+            return Pattern.compile("Failed [0.]*[1-9]")
+                    .matcher(page.getElement("query-chart").getText())
+                    .find();
+        });
     }
 
     @Test
