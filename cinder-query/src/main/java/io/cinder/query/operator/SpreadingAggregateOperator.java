@@ -101,8 +101,7 @@ public final class SpreadingAggregateOperator implements Operator {
             return batch;
         } catch (CinderException failure) {
             // The limit of the query can come first, because it also covers the buffered input and the other steps.
-            boolean isLarge = failure.getCode() == ErrorCode.LIMIT_EXCEEDED && inputRowCount > 0;
-            AggregatePartitions divided = isLarge ? divideAggregate() : null;
+            AggregatePartitions divided = failure.getCode() == ErrorCode.LIMIT_EXCEEDED ? divideAggregate() : null;
             if (divided == null) {
                 throw failure;
             }

@@ -3,6 +3,8 @@ package io.cinder.tests.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.cluster.LocalProcess;
 import io.cinder.tools.support.RawRequest;
@@ -10,6 +12,7 @@ import io.cinder.tools.support.RawResponse;
 import io.cinder.tools.support.Waits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -26,18 +29,25 @@ class QueryMemoryTest {
     private static final int DOCUMENT_COUNT = 1_500;
 
     private static final List<String> LARGE_QUERIES = List.of(
-            "SELECT name, COUNT(*), SUM(id), MAX(name) FROM events GROUP BY name ORDER BY 3 LIMIT 1",
+            "SELECT name, GROUP_CONCAT(id) FROM events GROUP BY name ORDER BY 2 LIMIT 1",
             "SELECT COUNT(DISTINCT name), COUNT(DISTINCT id) FROM events",
             "SELECT COUNT(*) FROM events a JOIN events b ON a.name = b.name",
             "SELECT * FROM events ORDER BY name LIMIT 599999, 1",
             "SELECT MAX(n) FROM (SELECT ROW_NUMBER() OVER (ORDER BY name) n FROM events) w",
-            "SELECT COUNT(DISTINCT body) FROM documents",
+            "SELECT COUNT(DISTINCT body), COUNT(DISTINCT id) FROM documents",
             "SELECT MAX(LENGTH(f)) FROM (SELECT FIRST_VALUE(body) OVER () f FROM events, documents d WHERE d.id = 0) w",
             "SELECT e.id, body FROM events e, documents d WHERE d.id = 0 ORDER BY 1 LIMIT 90000, 1",
             "SELECT MAX(LENGTH(LPAD(name, 1000000, 'x'))) FROM events",
             "SELECT " + joinItems(300, "MAX(LPAD(name, 200, '%d'))") + " FROM events",
             "SELECT " + joinItems(3000, "id + %d") + " FROM events LIMIT 1",
             "SELECT MAX(LENGTH(CONCAT(" + "body, ".repeat(3000) + "body))) FROM documents");
+
+    /// These fit once the nodes have divided their groups. The values are their rows.
+    private static final Map<String, String> SPREAD_QUERIES = ImmutableMap.of(
+            "SELECT name, COUNT(*), SUM(id), MAX(name) FROM events GROUP BY name ORDER BY 3 LIMIT 1",
+            "[[\"0-is-a-unique-name\",1,\"0\",\"0-is-a-unique-name\"]]",
+            "SELECT COUNT(DISTINCT body) FROM documents",
+            "[[" + DOCUMENT_COUNT + "]]");
 
     @Test
     void refusesLargeQueriesWhilePushesContinue() throws Exception {
@@ -61,6 +71,9 @@ class QueryMemoryTest {
                     .containsExactly("" + expectedRowCount);
             waitUntilMemoryIsReleased(cluster);
 
+            SPREAD_QUERIES.forEach((sql, rows) -> assertThat(cluster.sendRequest(0, RawRequest.ofSql(database, sql))
+                            .body())
+                    .contains(rows));
             // These exceed the limit too, unless they are streamed.
             assertThat(cluster.queryRows(database, "SELECT * FROM events")).hasSize(ROW_COUNT);
             assertThat(cluster.queryRows(database, "SELECT '%s' s FROM documents".formatted("x".repeat(30_000))))
@@ -71,6 +84,9 @@ class QueryMemoryTest {
     private static void runLargeQueries(TestCluster cluster, String database, ExecutorService clients)
             throws Exception {
         List<Future<RawResponse>> responses = new ArrayList<>();
+        Map<String, Future<RawResponse>> spreadResponses = Maps.toMap(
+                SPREAD_QUERIES.keySet(),
+                sql -> clients.submit(() -> cluster.sendRequest(0, RawRequest.ofSql(database, sql))));
         for (int copy = 0; copy < COPY_COUNT; copy++) {
             int nodeIndex = copy % NODE_COUNT;
             LARGE_QUERIES.forEach(sql -> responses.add(
@@ -80,6 +96,10 @@ class QueryMemoryTest {
             assertThat(responses.get(index).get().body())
                     .as("queryIndex=%d", index % LARGE_QUERIES.size())
                     .containsAnyOf("maxQueryMemoryBytes", "maxTotalMemoryBytes");
+        }
+        for (Map.Entry<String, Future<RawResponse>> response : spreadResponses.entrySet()) {
+            assertThat(response.getValue().get().body())
+                    .containsAnyOf(SPREAD_QUERIES.get(response.getKey()), "maxQueryMemoryBytes", "maxTotalMemoryBytes");
         }
     }
 
