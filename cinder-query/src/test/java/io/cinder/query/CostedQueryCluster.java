@@ -187,7 +187,7 @@ final class CostedQueryCluster {
             var scans = new ScanService(
                     environment, 0, loop, this, new DeleteCache(environment, null), config.scan(), memory, registry);
             router = new ScanRouter(context, config.routing(), memory, () -> {}, registry);
-            scans.start(process.getRpc(), router::startExchange);
+            scans.start(process.getRpc(), router::startExchange, () -> {});
             admission = new ScanAdmission(
                     router, scans::getBacklog, simulated.random().nextLong());
             NodeProber.start(context);

@@ -8,6 +8,8 @@ import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.query.engine.QueryConfig;
@@ -24,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -126,6 +129,25 @@ class ScanFaultTest {
 
         assertThatThrownBy(() -> cluster.queryRows(TOTALS_QUERY, session)).isInstanceOf(CinderException.class);
         assertThat(cluster.tables.getOpenSnapshotCount()).isZero();
+    }
+
+    @Test
+    @Timeout(60)
+    void refusesStreamLongBeforeItsTimeoutWhenNoReplicaReleasesMemory() {
+        SimulatedQueryCluster cluster = createCluster(1, 1 << 24, SPLITTING);
+        try (QueryResult result =
+                cluster.engine.executeQuery("SELECT id FROM t", List.of(), SimulatedQueryCluster.createSession(1))) {
+            assertThat(result.readBatch()).isNotNull();
+            for (SimulatedProcess process : cluster.processes.subList(1, 4)) {
+                MemoryPool pool = process.getEnvironment().memory().getPool(MemoryShare.QUERY);
+                pool.openReservation("a waiting query").addBytes(pool.getAvailableBytes());
+            }
+
+            assertThatThrownBy(() -> SimulatedQueryCluster.readRows(result))
+                    .isInstanceOfSatisfying(
+                            CinderException.class,
+                            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.OVERLOADED));
+        }
     }
 
     @Test

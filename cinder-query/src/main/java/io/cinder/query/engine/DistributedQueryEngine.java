@@ -132,7 +132,7 @@ public final class DistributedQueryEngine implements QueryEngine {
                         router, scans::getBacklog, environment.random().nextLong()),
                 node,
                 registry);
-        loop.scheduler().execute(() -> scans.start(loop.rpc(), router::startExchange));
+        loop.scheduler().execute(() -> scans.start(loop.rpc(), router::startExchange, arbiter::evictUnreadResult));
         rowCounter = new PartitionRowCounter(router, memoryPool);
         backgroundScanner = new BackgroundScanner(
                 router, environment.scheduler(), node.environment().scheduler(), memoryPool);

@@ -36,6 +36,9 @@ final class ReplicaSelector {
     private static final String FIRST_REASON = "first";
     private static final int REFUSALS_PER_DELAY = 4;
 
+    /// Several times this work on one node still adds no noticeable latency.
+    private static final long MAX_LOOKUP_NANOS = SlowNodePolicy.TOLERATED_DELAY.toNanos() / 8;
+
     /// A tablet leaves its preferred replica, which has its chunks cached, if that node's backlog exceeds another's
     /// by one to this many hedge delays. The number is random, so that not all queries leave a node at once.
     private static final int MAX_TOLERATED_DELAY_COUNT = 5;
@@ -118,8 +121,14 @@ final class ReplicaSelector {
                     .flatMap(target -> target.nodeIds().stream())
                     .distinct()
                     .count();
-            tablets = Streams.zip(
-                            targets.stream(), ScanAssigner.assignNodes(targets, nodeCount).stream(), ScanTablet::new)
+            // Only a condition on the hash key excludes the own bucket of a tablet.
+            long expectedNanos = owner.getPriority().expectedNanos();
+            boolean isLookup = expectedNanos > 0
+                    && expectedNanos <= MAX_LOOKUP_NANOS
+                    && Iterables.any(targets, ScanTarget::excludesOwnBucket);
+            List<NodeId> preferredIds =
+                    isLookup ? ScanAssigner.assignFewNodes(targets) : ScanAssigner.assignNodes(targets, nodeCount);
+            tablets = Streams.zip(targets.stream(), preferredIds.stream(), ScanTablet::new)
                     .toList();
         }
         unacceptedTabletCount = tablets.size();
@@ -297,16 +306,17 @@ final class ReplicaSelector {
     void retryAttempt(ScanAttempt attempt, CinderException error) {
         discardAttempt(attempt);
         attempt.tablets.forEach(tablet -> tablet.recordFailure(attempt.scan.getNodeId()));
-        // A stream that has sent rows waits for a replica's memory until its timeout. Any other query must release
-        // its own and start again, because the holders of that memory may be waiting for it to end.
+        // A stream that has sent rows cannot start again, so it waits longer for a replica's memory: until a dead
+        // caller
+        // would have released it. Its holder may itself be waiting for the memory of this query, so no longer.
         boolean waitsForMemory = isSplit
                 && owner.hasReturnedRows()
                 && QueryMemoryPool.toFinalError(error).getCode() == ErrorCode.OVERLOADED;
+        int maxFailureCount =
+                waitsForMemory ? (int) ScanRequest.LEASE_TIME.dividedBy(config.retryDelay()) : config.maxFailureCount();
         if (!error.getCode().isRetryable()
                 || getRemainingTime().isZero()
-                || (!waitsForMemory
-                        && attempt.tablets.stream()
-                                .anyMatch(tablet -> tablet.hasExhaustedRetries(config.maxFailureCount())))) {
+                || attempt.tablets.stream().anyMatch(tablet -> tablet.hasExhaustedRetries(maxFailureCount))) {
             collector.failScan(error);
             return;
         }

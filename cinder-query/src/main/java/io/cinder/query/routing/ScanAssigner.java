@@ -64,4 +64,27 @@ final class ScanAssigner {
         assignedNodeIds[index] = nodeId;
         targetIndexesByNode.put(nodeId, index);
     }
+
+    /// Like [#assignNodes], for a lookup: each request then costs more than its tablets, so few nodes get them all.
+    static List<NodeId> assignFewNodes(List<ScanTarget> targets) {
+        ListMultimap<NodeId, Integer> indexesByNode = ArrayListMultimap.create();
+        for (int index = 0; index < targets.size(); index++) {
+            for (NodeId nodeId : targets.get(index).nodeIds()) {
+                indexesByNode.put(nodeId, index);
+            }
+        }
+        var assignedNodeIds = new NodeId[targets.size()];
+        for (int index = 0; index < targets.size(); index++) {
+            if (assignedNodeIds[index] == null) {
+                List<NodeId> nodeIds = targets.get(index).nodeIds();
+                nodeIds.forEach(nodeId -> indexesByNode.get(nodeId).removeIf(other -> assignedNodeIds[other] != null));
+                NodeId chosenId = Collections.max(
+                        nodeIds,
+                        Comparator.comparingInt(
+                                nodeId -> indexesByNode.get(nodeId).size()));
+                indexesByNode.get(chosenId).forEach(other -> assignedNodeIds[other] = chosenId);
+            }
+        }
+        return List.of(assignedNodeIds);
+    }
 }

@@ -86,12 +86,15 @@ public final class ScanService {
         environment.scheduler().schedule(CACHE_EVICTION_INTERVAL, this::evictIdleTablets);
     }
 
-    public void start(Rpc rpc, RemoteRows.Factory exchanges) {
+    /// @param evictUnreadResult runs whenever a scan lacks memory
+    public void start(Rpc rpc, RemoteRows.Factory exchanges, Runnable evictUnreadResult) {
         evictIdleTablets();
         rpc.registerHandler(
                 ScanRequest.GetBacklog.class, request -> CompletableFuture.completedFuture(getBacklog(request.user())));
-        rpc.registerHandler(ScanRequest.Start.class, request -> startScan(request, exchanges));
-        rpc.registerHandler(ScanRequest.Continue.class, this::continueScan);
+        rpc.registerHandler(
+                ScanRequest.Start.class, request -> reportRefusal(startScan(request, exchanges), evictUnreadResult));
+        rpc.registerHandler(
+                ScanRequest.Continue.class, request -> reportRefusal(continueScan(request), evictUnreadResult));
         rpc.registerReceiver(ScanRequest.Close.class, (_, message) -> closeScan(message.scanId()));
         rpc.registerReceiver(ScanRequest.Renew.class, (_, message) -> renewLease(message.scanId()));
     }
@@ -153,6 +156,14 @@ public final class ScanService {
         renewLease(request.scanId());
         return closeAfterLastPage(
                 request.scanId(), scan.execution().getPage(request.pageIndex(), request.maxPageBytes()));
+    }
+
+    private static CompletableFuture<Page> reportRefusal(CompletableFuture<Page> page, Runnable onRefusal) {
+        return page.whenComplete((_, failure) -> {
+            if (failure != null && CinderException.from(failure).getCode() == ErrorCode.OVERLOADED) {
+                onRefusal.run();
+            }
+        });
     }
 
     /// After a failure, which may concern only a duplicate request, the caller closes the scan.
