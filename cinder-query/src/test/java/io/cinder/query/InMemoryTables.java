@@ -2,6 +2,8 @@ package io.cinder.query;
 
 import com.google.common.collect.Iterators;
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.PartitionId;
@@ -74,6 +76,7 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
     private final Map<TabletId, Workers> diskWorkers = new HashMap<>();
     private Catalog cachedCatalog = Catalog.EMPTY;
     private @Nullable TabletId unavailableTabletId;
+    private boolean refusesScans;
     private boolean corruptsNextRead;
     private int corruptionReportCount;
     private long catalogVersion;
@@ -91,6 +94,10 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
                         NodeState.ALIVE,
                         NodeMembership.ACTIVE))
                 .toList());
+    }
+
+    void refuseScans() {
+        refusesScans = true;
     }
 
     void markNodeDown(int index) {
@@ -273,6 +280,10 @@ final class InMemoryTables implements MetadataClient, ReplicaReader {
     @Override
     public CompletableFuture<TabletSnapshot> openSnapshot(
             TabletId tabletId, long firstVersion, long version, Duration timeout) {
+        if (refusesScans) {
+            return CompletableFuture.failedFuture(
+                    new CinderException(ErrorCode.OVERLOADED, "Other queries hold the memory"));
+        }
         if (tabletId.equals(unavailableTabletId)) {
             return new CompletableFuture<>();
         }

@@ -8,8 +8,6 @@ import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
-import io.cinder.core.memory.MemoryPool;
-import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.query.engine.QueryConfig;
@@ -135,13 +133,13 @@ class ScanFaultTest {
     @Timeout(60)
     void refusesStreamLongBeforeItsTimeoutWhenNoReplicaReleasesMemory() {
         SimulatedQueryCluster cluster = createCluster(1, 1 << 24, SPLITTING);
+        cluster.tables.createTable("CREATE TABLE u (id INT) DISTRIBUTED BY HASH (id) BUCKETS 32");
+        cluster.tables.loadRows(
+                "u", LongStream.range(0, 10_000).mapToObj(List::of).toList());
         try (QueryResult result =
-                cluster.engine.executeQuery("SELECT id FROM t", List.of(), SimulatedQueryCluster.createSession(1))) {
+                cluster.engine.executeQuery("SELECT id FROM u", List.of(), SimulatedQueryCluster.createSession(1))) {
             assertThat(result.readBatch()).isNotNull();
-            for (SimulatedProcess process : cluster.processes.subList(1, 4)) {
-                MemoryPool pool = process.getEnvironment().memory().getPool(MemoryShare.QUERY);
-                pool.openReservation("a waiting query").addBytes(pool.getAvailableBytes());
-            }
+            cluster.tables.refuseScans();
 
             assertThatThrownBy(() -> SimulatedQueryCluster.readRows(result))
                     .isInstanceOfSatisfying(

@@ -8,12 +8,10 @@ import io.cinder.tools.support.BaseCommand;
 import io.cinder.tools.support.JsonText;
 import io.cinder.tools.support.TextTable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Random;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +20,7 @@ import picocli.CommandLine.Option;
 /// `cinder compare`. The engines run one after another, each in new processes for each workload.
 @Command(
         name = "compare",
+        subcommands = DashboardsCommand.class,
         description =
                 "Load the same files into Cinder, ClickHouse and DuckDB, and compare CPU, latency and size. It needs Node.js and npm. The last line of output is JSON.")
 public final class CompareCommand extends BaseCommand {
@@ -60,11 +59,8 @@ public final class CompareCommand extends BaseCommand {
             description = "Unmeasured load that lets Cinder's JVMs compile.")
     Duration warmup = Duration.ZERO;
 
-    @Option(names = "--package-dir", paramLabel = "PATH", description = "Where npm installs the peers.")
-    Path packageDirectory = Path.of(System.getProperty("user.home"), ".cache", "cinder", "peers");
-
-    @Option(names = "--offline", description = "Use the packages that an earlier run installed.")
-    boolean offline;
+    @Mixin
+    PeerOptions peerOptions = new PeerOptions();
 
     @Mixin
     ClusterOptions clusterOptions = new ClusterOptions();
@@ -80,11 +76,9 @@ public final class CompareCommand extends BaseCommand {
         checkUsage(!workloads.isEmpty(), "--workloads=%s matches no workload", workloadPattern);
         checkUsage(clientCount > 0, "--clients=%s is not positive", clientCount);
         checkUsage(scaleFactor > 0, "--scale=%s is not positive", scaleFactor);
-        if (!offline) {
-            PeerShell.installPackages(packageDirectory);
-        }
+        peerOptions.installPackages();
         for (Workload workload : workloads) {
-            try (BatchFiles files = generateFiles(workload)) {
+            try (BatchFiles files = peerOptions.generateFiles(workload)) {
                 for (Product product : products) {
                     measureProduct(product, workload, files);
                 }
@@ -97,13 +91,6 @@ public final class CompareCommand extends BaseCommand {
         return 0;
     }
 
-    private BatchFiles generateFiles(Workload workload) throws IOException {
-        try (var converter =
-                new DuckDbEngine(packageDirectory, Runtime.getRuntime().availableProcessors())) {
-            return new BatchFiles(workload, new Random().nextLong(), converter);
-        }
-    }
-
     private void measureProduct(Product product, Workload workload, BatchFiles files) throws IOException {
         switch (product) {
             case CINDER -> {
@@ -111,11 +98,13 @@ public final class CompareCommand extends BaseCommand {
                     measureEngine(new CinderEngine(temporary.getCluster(), clientCount), workload, files, warmup);
                 }
             }
-            case CLICKHOUSE -> measureEngine(new ClickHouseEngine(packageDirectory), workload, files, PEER_WARMUP);
+            case CLICKHOUSE ->
+                measureEngine(new ClickHouseEngine(peerOptions.packageDirectory), workload, files, PEER_WARMUP);
             case DUCKDB -> {
                 // One thread uses the least CPU, and all threads give the lowest latency.
                 for (int threadCount : new int[] {1, Runtime.getRuntime().availableProcessors()}) {
-                    measureEngine(new DuckDbEngine(packageDirectory, threadCount), workload, files, PEER_WARMUP);
+                    measureEngine(
+                            new DuckDbEngine(peerOptions.packageDirectory, threadCount), workload, files, PEER_WARMUP);
                 }
             }
         }

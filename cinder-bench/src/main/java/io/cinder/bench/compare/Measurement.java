@@ -29,7 +29,7 @@ record Measurement(
                 queryMs.stream().map(Measurement::formatFigure).collect(Collectors.joining(" ")));
     }
 
-    private static String formatFigure(double value) {
+    static String formatFigure(double value) {
         return String.format(Locale.ROOT, "%.1f", value);
     }
 }

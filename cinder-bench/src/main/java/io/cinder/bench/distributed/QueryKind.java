@@ -3,7 +3,7 @@ package io.cinder.bench.distributed;
 import java.util.Locale;
 
 /// The dashboard queries on the live day. Each returns a group key, a row count and an amount per row.
-enum QueryKind {
+public enum QueryKind {
     /// The 100 products of a store with the largest amounts.
     TOP_PRODUCTS,
     /// A store's totals for each hour of a period.

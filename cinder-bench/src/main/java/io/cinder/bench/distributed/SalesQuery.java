@@ -19,7 +19,7 @@ import java.util.stream.LongStream;
 ///
 /// @param startMinute the start of the period, as a minute of the day
 /// @param endMinute exclusive
-record SalesQuery(QueryKind kind, int storeId, int startMinute, int endMinute, long receiptId) {
+public record SalesQuery(QueryKind kind, int storeId, int startMinute, int endMinute, long receiptId) {
     static final String TABLE = "sales";
     static final int ROW_LIMIT = 100;
 
@@ -35,7 +35,7 @@ record SalesQuery(QueryKind kind, int storeId, int startMinute, int endMinute, l
             "store_hours", "sale_date, store_id, date_trunc('hour', sold_at)",
             "categories", "sale_date, category");
 
-    static List<String> listViewStatements() {
+    public static List<String> listViewStatements() {
         return VIEW_KEYS.entrySet().stream()
                 .map(view ->
                         "CREATE MATERIALIZED VIEW IF NOT EXISTS %s AS SELECT %s, COUNT(*), SUM(amount) FROM %s GROUP BY %2$s"
@@ -44,7 +44,7 @@ record SalesQuery(QueryKind kind, int storeId, int startMinute, int endMinute, l
     }
 
     /// Draws every store and period with equal probability.
-    static SalesQuery drawQuery(QueryKind kind, long receiptId, RandomGenerator random) {
+    public static SalesQuery drawQuery(QueryKind kind, long receiptId, RandomGenerator random) {
         int storeId = 1 + random.nextInt(ReceiptCursor.STORE_COUNT);
         int firstHour = OPENING_HOUR + random.nextInt(OPEN_HOUR_COUNT);
         int secondHour = OPENING_HOUR + random.nextInt(OPEN_HOUR_COUNT);
@@ -64,7 +64,7 @@ record SalesQuery(QueryKind kind, int storeId, int startMinute, int endMinute, l
         };
     }
 
-    String formatSql(LocalDate day) {
+    public String formatSql(LocalDate day) {
         String totals =
                 "COUNT(*) AS row_count, SUM(amount) AS total FROM %s WHERE sale_date = '%s'".formatted(TABLE, day);
         return switch (kind) {
@@ -97,7 +97,7 @@ record SalesQuery(QueryKind kind, int storeId, int startMinute, int endMinute, l
                 .toArray();
     }
 
-    private static String formatTime(LocalDate day, int minuteOfDay) {
+    public static String formatTime(LocalDate day, int minuteOfDay) {
         return "%s %s:00".formatted(day, LocalTime.ofSecondOfDay(60L * minuteOfDay));
     }
 }

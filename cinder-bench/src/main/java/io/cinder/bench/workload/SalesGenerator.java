@@ -102,7 +102,7 @@ public final class SalesGenerator {
     }
 
     /// @param dayIndex counts back from the last day
-    static String formatSaleDate(int dayIndex) {
+    public static String formatSaleDate(int dayIndex) {
         return LAST_SALE_DATE.minusDays(dayIndex).toString();
     }
 

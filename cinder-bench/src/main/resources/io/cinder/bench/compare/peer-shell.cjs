@@ -1,10 +1,13 @@
 // Usage: node peer-shell.cjs clickhouse|duckdb DIRECTORY
 // Runs one SQL statement per input line in an embedded database, and answers each with one JSON array of rows.
+const fs = require("node:fs");
 const readline = require("node:readline");
 
 const engines = {
   async clickhouse(directory) {
-    const session = new (require("chdb").Session)(directory);
+    const configFile = `${directory}/config.xml`;
+    fs.writeFileSync(configFile, "<clickhouse><send_crash_reports><enabled>false</enabled></send_crash_reports></clickhouse>");
+    const session = new (require("chdb").Session)(directory, { connectionArgs: [`--config-file=${configFile}`] });
     return async (sql) => session.query(sql, "JSONCompactStringsEachRow").split("\n").filter(Boolean).map(JSON.parse);
   },
 

@@ -40,8 +40,6 @@ class ScanAssignerTest {
                 targets.stream(),
                 nodeIds.stream(),
                 (target, nodeId) -> assertThat(target.nodeIds()).contains(nodeId));
-        System.out.println("COVER " + Set.copyOf(nodeIds).size() + " "
-                + Set.copyOf(ScanAssigner.assignNodes(targets, 240)).size());
         assertThat(Set.copyOf(nodeIds)).hasSizeLessThan(100);
     }
 
