@@ -1,5 +1,7 @@
 package io.cinder.coordinator.publish;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -31,6 +33,10 @@ import java.util.function.Predicate;
 /// data from aborted pending data. The records are on disk; the heap holds the newest ones, and the ranges of
 /// all keys, with which scans also skip the store's tombstones.
 public final class BindingRecords {
+    /// Nodes make versions durable at different times, which leaves many short ranges. Starting a scan costs as much
+    /// as skipping this many tombstones.
+    private static final int MAX_JOINED_SPAN = 500;
+
     /// Deletes the records that a majority of every touched tablet no longer needs.
     @TypeId(202)
     record ReleaseBindings(long[] sequenceNumbers) implements Command<Empty> {}
@@ -113,29 +119,44 @@ public final class BindingRecords {
 
     /// Visits the retained records from `fromSequenceNumber` on, in commit order, until `visitor` returns false.
     void scanRecords(long fromSequenceNumber, Predicate<BindingRecord> visitor) {
-        for (Range<Long> range : getRetainedRanges()
+        PeekingIterator<Range<Long>> ranges = Iterators.peekingIterator(getRetainedRanges()
                 .subRangeSet(Range.atLeast(fromSequenceNumber))
-                .asRanges()) {
-            if (!scanRange(range.lowerEndpoint(), range.upperEndpoint(), visitor)) {
-                return;
+                .asRanges()
+                .iterator());
+        while (ranges.hasNext()) {
+            Range<Long> range = ranges.next();
+            for (long number = range.lowerEndpoint(); number < range.upperEndpoint(); number++) {
+                BindingRecord recent = recentRecords.findRecord(number);
+                if (recent == null) {
+                    if (!scanStore(number, joinNearRanges(range, ranges), visitor)) {
+                        return;
+                    }
+                    break;
+                }
+                if (!visitor.test(recent)) {
+                    return;
+                }
             }
         }
     }
 
-    /// Returns false if `visitor` did.
-    private boolean scanRange(long startNumber, long endNumber, Predicate<BindingRecord> visitor) {
-        var continues = new AtomicBoolean(true);
-        for (long number = startNumber; number < endNumber && continues.get(); number++) {
-            BindingRecord recent = recentRecords.findRecord(number);
-            if (recent == null) {
-                records.scanValues(number, endNumber, record -> {
-                    continues.set(visitor.test(record));
-                    return continues.get();
-                });
-                break;
-            }
-            continues.setPlain(visitor.test(recent));
+    /// Consumes the ranges that one scan should cover together with `first`, and returns their end.
+    private static long joinNearRanges(Range<Long> first, PeekingIterator<Range<Long>> laterRanges) {
+        long endNumber = first.upperEndpoint();
+        while (laterRanges.hasNext() && laterRanges.peek().lowerEndpoint() - first.lowerEndpoint() < MAX_JOINED_SPAN) {
+            endNumber = laterRanges.next().upperEndpoint();
         }
+        return endNumber;
+    }
+
+    /// Returns false if `visitor` did.
+    private boolean scanStore(long startNumber, long endNumber, Predicate<BindingRecord> visitor) {
+        var continues = new AtomicBoolean(true);
+        records.scanValues(startNumber, endNumber, record -> {
+            // The scan still sees a record that the running entry has released.
+            continues.set(!retainedRanges.contains(record.sequenceNumber()) || visitor.test(record));
+            return continues.get();
+        });
         return continues.get();
     }
 
