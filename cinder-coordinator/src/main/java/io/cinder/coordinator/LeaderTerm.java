@@ -196,7 +196,7 @@ final class LeaderTerm {
     }
 
     void stopTasks() {
-        ended = true;
+        ended = true; batcher.endTerm();
         state.tablets().removeHolderListener(removals);
         state.tablets().removeHolderListener(usage);
         fileLoadScheduler.stop();

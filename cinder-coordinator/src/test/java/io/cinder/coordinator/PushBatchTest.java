@@ -124,6 +124,18 @@ class PushBatchTest {
         assertThat(begun).isCompleted();
     }
 
+    @Test
+    void logsNoWaitingCommandOfEarlierTerm() {
+        BeginAndCommit push = reservePush("long");
+        var begun = cluster.clientProcess.getRpc().call(cluster.group.getLeader().process().getAddress(), push.begin().allowWaiting(), CoordinatorFixture.TIMEOUT);
+        cluster.simulation.runFor(Duration.ofMillis(20));
+
+        cluster.group.electLeader(0);
+        cluster.simulation.runUntil(begun::isDone);
+
+        assertThat(getErrorCode(begun)).isEqualTo(ErrorCode.NOT_LEADER);
+    }
+
     /// Returns a client whose requests wait for the next batch. Its first answer stands in for that of a busy leader.
     private PushClient createPacedClient() {
         var busy = new ReserveTransaction.Response(

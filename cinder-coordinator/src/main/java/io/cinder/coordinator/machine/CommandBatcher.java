@@ -61,7 +61,7 @@ public final class CommandBatcher {
 
     private long queuedBytes;
     private int inFlightEntryCount;
-    private boolean hasUrgentCommand;
+    private boolean hasUrgentCommand; private boolean hasTermEnded;
     private boolean flushQueued;
     private @Nullable Cancellable flushTimer;
 
@@ -83,6 +83,11 @@ public final class CommandBatcher {
     public long getLogTimeMillis() {
         return startLogTimeMillis
                 + TimeUnit.NANOSECONDS.toMillis(environment.scheduler().getNanoTime() - startNanos);
+    }
+
+    /// Fails the commands that are not appended yet. If this member leads again, they would carry this term's stamps.
+    public void endTerm() {
+        hasTermEnded = true;
     }
 
     /// Logs `command`, and returns its response once it is committed and applied.
@@ -162,6 +167,11 @@ public final class CommandBatcher {
     }
 
     private void appendEntry(List<Submission> submissions) {
+if (hasTermEnded) {
+var failure = new CinderException(ErrorCode.NOT_LEADER, "The coordinator's term ended before the command was logged");
+submissions.forEach(submission -> submission.response().completeExceptionally(failure));
+return;
+}
         StateStore store = processor.getStore();
         RandomGenerator random = environment.random();
         var batch = new CommandBatch(
