@@ -196,7 +196,8 @@ final class LeaderTerm {
     }
 
     void stopTasks() {
-        ended = true; batcher.endTerm();
+        ended = true;
+        batcher.endTerm();
         state.tablets().removeHolderListener(removals);
         state.tablets().removeHolderListener(usage);
         fileLoadScheduler.stop();

@@ -127,7 +127,12 @@ class PushBatchTest {
     @Test
     void logsNoWaitingCommandOfEarlierTerm() {
         BeginAndCommit push = reservePush("long");
-        var begun = cluster.clientProcess.getRpc().call(cluster.group.getLeader().process().getAddress(), push.begin().allowWaiting(), CoordinatorFixture.TIMEOUT);
+        var begun = cluster.clientProcess
+                .getRpc()
+                .call(
+                        cluster.group.getLeader().process().getAddress(),
+                        push.begin().allowWaiting(),
+                        CoordinatorFixture.TIMEOUT);
         cluster.simulation.runFor(Duration.ofMillis(20));
 
         cluster.group.electLeader(0);

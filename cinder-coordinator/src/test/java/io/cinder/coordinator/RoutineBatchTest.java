@@ -2,10 +2,13 @@ package io.cinder.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.routine.AddTopicPartitions;
 import io.cinder.protocol.routine.CommitRoutineBatch;
 import io.cinder.protocol.routine.JobEpoch;
 import io.cinder.protocol.routine.ListRoutineLoads;
+import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.protocol.transaction.AbortTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
@@ -58,6 +61,42 @@ class RoutineBatchTest {
 
         assertThat(cluster.call(repeated)).isInstanceOf(CommitTransaction.Committed.class);
         assertLoaded(700, 3);
+    }
+
+    @Test
+    void storesOnlyPositionsOfItsOwnPartitions() {
+        cluster.call(new AddTopicPartitions(EPOCH, 1_000));
+        Map<String, String> before = cluster.group.getLeader().dumpStore();
+
+        cluster.call(prepareBatch(500, 600));
+
+        Map<String, String> after = cluster.group.getLeader().dumpStore();
+        assertThat(Maps.difference(before, after).entriesDiffering().values())
+                .allMatch(change -> change.rightValue().length() < 1_000);
+        cluster.group.electReloadedLeader();
+        assertThat(cluster.call(new ListRoutineLoads(table.databaseId()))
+                        .jobs()
+                        .getFirst()
+                        .offsets()
+                        .getOffsets())
+                .hasSize(1_000)
+                .containsEntry(0, 600L);
+    }
+
+    @Test
+    void usesMoreNodesForManyPartitionsUnlessJobStatesItsCount() {
+        RoutineLoadSpec spec = cluster.createRoutineLoad(table, "root").spec();
+        var stated = new RoutineLoadSpec(
+                "events",
+                "",
+                List.of(),
+                7,
+                spec.errorTolerance(),
+                Map.of(RoutineLoadSpec.TASK_COUNT_PROPERTY, "7"),
+                Map.of());
+
+        assertThat(spec.getTaskLimit(1_000)).isEqualTo(250);
+        assertThat(stated.getTaskLimit(1_000)).isEqualTo(7);
     }
 
     private CommitRoutineBatch prepareBatch(long startOffset, long endOffset) {

@@ -61,7 +61,8 @@ public final class CommandBatcher {
 
     private long queuedBytes;
     private int inFlightEntryCount;
-    private boolean hasUrgentCommand; private boolean hasTermEnded;
+    private boolean hasUrgentCommand;
+    private boolean hasTermEnded;
     private boolean flushQueued;
     private @Nullable Cancellable flushTimer;
 
@@ -167,11 +168,12 @@ public final class CommandBatcher {
     }
 
     private void appendEntry(List<Submission> submissions) {
-if (hasTermEnded) {
-var failure = new CinderException(ErrorCode.NOT_LEADER, "The coordinator's term ended before the command was logged");
-submissions.forEach(submission -> submission.response().completeExceptionally(failure));
-return;
-}
+        if (hasTermEnded) {
+            var failure = new CinderException(
+                    ErrorCode.NOT_LEADER, "The coordinator's term ended before the command was logged");
+            submissions.forEach(submission -> submission.response().completeExceptionally(failure));
+            return;
+        }
         StateStore store = processor.getStore();
         RandomGenerator random = environment.random();
         var batch = new CommandBatch(
