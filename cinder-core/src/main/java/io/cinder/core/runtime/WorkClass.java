@@ -20,6 +20,9 @@ public enum WorkClass {
     COPY,
     /// Adding deltas to the totals of materialized views, and flushing those. Memory fills if it falls behind.
     VIEW,
+    /// Lookups in the indexes of key tables. They may wait for the disk, so many run at once.
+    KEY_INDEX,
+
     /// Reading, encoding and merging the rows of file loads. It has the lowest priority.
     BULK,
     /// Reads and writes of file loads that do no work per row. Tasks of other nodes wait for them.

@@ -1,4 +1,6 @@
 package io.cinder.query.scan;
+import com.google.common.base.Suppliers;
+import io.cinder.storage.segment.RowBitmap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -57,6 +59,7 @@ final class RowGroupReader {
 
     /// The range conditions that no index of the current row group has decided.
     private final List<RangeCondition> undecidedConditions = new ArrayList<>();
+    private final Supplier<HiddenRowRemover> hiddenRowRemover = Suppliers.memoize(HiddenRowRemover::new);
     private final BitSet remainingBlocks = new BitSet();
     private final BitSet decodedColumns = new BitSet();
     private final int[] selectedRows = new int[Operator.BATCH_ROW_COUNT];
@@ -176,7 +179,7 @@ final class RowGroupReader {
             decodedColumns.clear();
             profile.addScannedRows(batchEndRow - batchStartRow);
             int selectedCount = selectTopValues(applyRangeConditions(firstBlock, endBlock));
-            ColumnBatch result = decodeSelectedRows(selectWinners(skipRemovedRows(selectVisibleRows(selectedCount))));
+            ColumnBatch result = decodeWinners(skipRemovedRows(selectVisibleRows(selectedCount)));
             if (topValues != null && result.getRowCount() > 0) {
                 topValues.addRows(result);
             }
@@ -220,23 +223,30 @@ final class RowGroupReader {
             return filter.selectRows(versions.getValues(), selectedRows, selectedCount);
         }
 
-        /// In a key table. The mask compares each row with all rows of its key, whatever the conditions of the scan.
-        private int selectWinners(int selectedCount) {
+        /// The mask of a key table compares each row with all rows of its key, whatever the conditions of the scan.
+        private ColumnBatch decodeWinners(int selectedCount) {
             RowMask mask = rowGroup.selection().mask();
             if (mask == null || selectedCount == 0) {
-                return selectedCount;
+                return decodeSelectedRows(selectedCount, null);
             }
             if (winners == null) {
                 winners = mask.openRowGroup(rowGroup.index());
             }
-            return winners.selectRows(batchStartRow, selectedRows, selectedCount);
+            // Small results keep their order, which is easier to read.
+            if (winners instanceof RowBitmap bitmap
+                    && selectedCount == batchEndRow - batchStartRow
+                    && selectedCount >= Segment.BLOCK_ROW_COUNT) {
+                return decodeSelectedRows(selectedCount, bitmap);
+            }
+            return decodeSelectedRows(winners.selectRows(batchStartRow, selectedRows, selectedCount), null);
         }
 
         private int skipRemovedRows(int selectedCount) {
             return removals == null ? selectedCount : removals.selectRows(batchStartRow, selectedRows, selectedCount);
         }
 
-        private ColumnBatch decodeSelectedRows(int selectedCount) {
+        /// @param bitmap if all rows are selected, it may hide some of them
+        private ColumnBatch decodeSelectedRows(int selectedCount, @Nullable RowBitmap bitmap) {
             batch.setRowCount(selectedCount);
             if (selectedCount == 0) {
                 return batch;
@@ -246,6 +256,8 @@ final class RowGroupReader {
             }
             if (selectedCount < batchEndRow - batchStartRow) {
                 batch.retainRows(selectedRows, selectedCount);
+            } else if (bitmap != null) {
+                hiddenRowRemover.get().removeRows(batch, bitmap, batchStartRow);
             }
             if (transactionColumnIndex >= 0) {
                 replaceVersionsByTransactions(((LongVector) batch.getVector(transactionColumnIndex)).getValues());

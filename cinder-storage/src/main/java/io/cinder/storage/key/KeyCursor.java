@@ -100,25 +100,6 @@ final class KeyCursor {
         return true;
     }
 
-    /// Moves to the first row of `key`. If there is none, it returns false, and mostly reads nothing.
-    boolean findKey(EncodedKey key) {
-        int targetIndex = index.getLastKeys().findLowerBound(key);
-        if (targetIndex == index.getLastKeys().getCount()) {
-            return false;
-        }
-        KeyFilter filter = segment.findCachedFilter(targetIndex);
-        if (filter != null && !filter.mayContain(key)) {
-            return false;
-        }
-        seekInRowGroup(targetIndex, key);
-        boolean isFound = isAtKey(key);
-        // A row group that has every key that is looked up needs no memory for its filter.
-        if (!isFound && filter == null) {
-            segment.cacheFilter(targetIndex);
-        }
-        return isFound;
-    }
-
     boolean isAtKey(EncodedKey key) {
         return getKeys().isKeyAt(entryIndex, key);
     }
@@ -143,7 +124,8 @@ final class KeyCursor {
         return requireNonNull(page).getKeys();
     }
 
-    private void seekInRowGroup(int targetRowGroupIndex, EncodedKey key) {
+    /// Like [#seekKey], in the row group that has the row.
+    void seekInRowGroup(int targetRowGroupIndex, EncodedKey key) {
         enterRowGroup(targetRowGroupIndex);
         enterPage(requireNonNull(directory).getLastKeys().findLowerBound(key));
         entryIndex = getKeys().findLowerBound(key);

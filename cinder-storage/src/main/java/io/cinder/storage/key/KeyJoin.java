@@ -1,121 +1,104 @@
 package io.cinder.storage.key;
 
 import io.cinder.storage.segment.EncodedKey;
-import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
-/// Raises the delete vectors of a tablet to one checked version. It blocks; one thread at a time.
+/// Marks the superseded rows in one range of keys of a [JoinPlan]. It blocks; one thread at a time.
 ///
-/// The *driving* segments are those with rows that some vector has not seen. It merges their keys, and looks each up
-/// in the other segments.
+/// It merges the keys of the driving segments, and looks each up in the other segments.
 final class KeyJoin {
-    private final long targetVersion;
-    private final List<Input> inputs = new ArrayList<>();
-    private final Queue<Input> drivers = new PriorityQueue<>(Comparator.comparing(input -> input.key));
+    /// A few milliseconds, unless the pages are on disk.
+    private static final int KEYS_PER_STEP = 4_096;
 
-    /// Newest first.
-    private final List<Input> probed = new ArrayList<>();
+    private final JoinPlan plan;
+    private final @Nullable EncodedKey startKey;
+    private final @Nullable EncodedKey endKey;
+
+    private final Queue<Driver> drivers = new PriorityQueue<>();
+    private final List<Probed> probed = new ArrayList<>();
 
     /// Those of `probed` whose vectors are below the target version.
-    private final List<Input> outdated = new ArrayList<>();
-
-    /// If all vectors start at one version, a key has one unmarked row in the probed segments, which outranks the
-    /// others.
-    private final boolean stopsAtUnmarkedRow;
+    private final List<Probed> outdated = new ArrayList<>();
 
     private final KeyGroup group = new KeyGroup();
     private final EncodedKey key = new EncodedKey();
+    private boolean isStarted;
 
-    record Segment(KeyView.Source source, SupersededRows vector) {}
-
-    private static final class Input {
-        final KeyCursor cursor;
-        final SupersededRows vector;
-        final long checkedVersion;
-        final long maxVersion;
-        final EncodedKey key = new EncodedKey();
-
-        Input(Segment segment, VersionSet versions) {
-            cursor = new KeyCursor(segment.source().segment(), versions);
-            vector = segment.vector();
-            checkedVersion = vector.getCheckedVersion();
-            maxVersion = versions.getMaxVersion();
-        }
-
-        /// Returns whether it has rows that were not compared with the earlier ones.
-        boolean hasUncheckedRows() {
-            return maxVersion > checkedVersion;
+    /// @param key that of the cursor's row
+    private record Driver(JoinPlan.Input input, KeyCursor cursor, EncodedKey key) implements Comparable<Driver> {
+        @Override
+        public int compareTo(Driver other) {
+            return key.compareTo(other.key);
         }
     }
 
-    /// @param segments no vector is checked beyond `targetVersion`
-    KeyJoin(List<Segment> segments, long targetVersion) {
-        this.targetVersion = targetVersion;
-        for (Segment segment : segments) {
-            VersionSet versions = segment.source().versions();
-            if (versions.getMinVersion() > targetVersion) {
-                segment.vector().setCheckedVersion(targetVersion);
-            } else {
-                inputs.add(new Input(
-                        segment,
-                        versions.getMaxVersion() <= targetVersion
-                                ? versions
-                                : versions.intersect(VersionSet.ofRange(1, targetVersion))));
-            }
-        }
-        inputs.sort(Comparator.comparingLong(input -> -input.maxVersion));
-        stopsAtUnmarkedRow =
-                inputs.stream().allMatch(input -> input.checkedVersion == inputs.getFirst().checkedVersion);
-        long seenVersion = inputs.stream()
-                .filter(input -> !input.hasUncheckedRows())
-                .mapToLong(input -> input.checkedVersion)
-                .min()
-                .orElse(targetVersion);
-        for (Input input : inputs) {
-            if (input.hasUncheckedRows() || input.maxVersion > seenVersion) {
-                input.cursor.moveToRow(0, 0);
-                input.cursor.copyKey(input.key);
-                drivers.add(input);
-            } else {
-                probed.add(input);
-                if (input.checkedVersion < targetVersion) {
-                    outdated.add(input);
-                }
-            }
-        }
+    private record Probed(SupersededRows vector, KeyLookup lookup) {}
+
+    /// @param startKey null for the first range
+    /// @param endKey exclusive; null for the last range
+    KeyJoin(JoinPlan plan, @Nullable EncodedKey startKey, @Nullable EncodedKey endKey) {
+        this.plan = plan;
+        this.startKey = startKey;
+        this.endKey = endKey;
     }
 
-    /// Resolves up to `maxKeyCount` keys, and returns whether it has finished.
-    boolean resolveKeys(int maxKeyCount) {
-        for (int count = 0; count < maxKeyCount && !drivers.isEmpty(); count++) {
+    /// Does a bounded amount of work, and returns whether it has finished.
+    boolean runStep() {
+        if (!isStarted) {
+            openCursors();
+            isStarted = true;
+        }
+        for (int count = 0; count < KEYS_PER_STEP && !drivers.isEmpty(); count++) {
             resolveNextKey();
         }
-        if (drivers.isEmpty()) {
-            inputs.forEach(input -> input.vector.setCheckedVersion(targetVersion));
-        }
+        plan.updateMemory();
         return drivers.isEmpty();
     }
 
+    private void openCursors() {
+        for (JoinPlan.Input input : plan.getDrivers()) {
+            KeyCursor cursor = input.openCursor();
+            if (cursor.seekKey(startKey == null ? new EncodedKey() : startKey)) {
+                queueDriver(new Driver(input, cursor, new EncodedKey()));
+            }
+        }
+        for (JoinPlan.Input input : plan.getProbed()) {
+            probed.add(new Probed(input.vector(), new KeyLookup(input.openCursor())));
+            if (input.checkedVersion() < plan.getTargetVersion()) {
+                outdated.add(probed.getLast());
+            }
+        }
+    }
+
+    private void queueDriver(Driver driver) {
+        driver.cursor().copyKey(driver.key());
+        if (endKey == null || driver.key().compareTo(endKey) < 0) {
+            drivers.add(driver);
+        }
+    }
+
     private void resolveNextKey() {
-        key.copyFrom(drivers.element().key);
+        key.copyFrom(drivers.element().key());
         boolean hasUncheckedRows = false;
         do {
-            Input driver = drivers.remove();
-            hasUncheckedRows |= driver.hasUncheckedRows();
-            if (group.addRows(driver.cursor, driver.vector, key)) {
-                driver.cursor.copyKey(driver.key);
-                drivers.add(driver);
+            Driver driver = drivers.remove();
+            hasUncheckedRows |= driver.input().hasUncheckedRows();
+            if (group.addRows(driver.cursor(), driver.input().vector(), key)) {
+                queueDriver(driver);
             }
-        } while (!drivers.isEmpty() && drivers.element().key.compareTo(key) == 0);
+        } while (!drivers.isEmpty() && drivers.element().key().compareTo(key) == 0);
         group.takeHasUnmarkedRow();
-        for (Input input : hasUncheckedRows ? probed : outdated) {
-            if (input.cursor.findKey(key)) {
-                group.addRows(input.cursor, input.vector, key);
-                if (group.takeHasUnmarkedRow() && stopsAtUnmarkedRow) {
+        List<Probed> segments = hasUncheckedRows ? probed : outdated;
+        for (int index = 0; index < segments.size(); index++) {
+            Probed segment = segments.get(index);
+            if (segment.lookup().findKey(key)) {
+                group.addRows(segment.lookup().getCursor(), segment.vector(), key);
+                if (group.takeHasUnmarkedRow() && plan.stopsAtUnmarkedRow()) {
                     break;
                 }
             }

@@ -1,4 +1,6 @@
 package io.cinder.storage.key;
+import java.util.concurrent.Callable;
+import java.util.ArrayList;
 
 import static java.util.Objects.requireNonNull;
 
@@ -34,8 +36,6 @@ final class KeyResolver {
 
     private final LinkedHashSet<KeyTablet> requested = new LinkedHashSet<>();
     private final Set<KeyTablet> resolving = new HashSet<>();
-    private final Queue<Pass> runnablePasses = new ArrayDeque<>();
-    private int runningCount;
 
     /// @param tablets a view of all of the node
     KeyResolver(
@@ -50,56 +50,83 @@ final class KeyResolver {
     void requestPass(KeyTablet tablet) {
         if (!requested.contains(tablet) && tablet.needsPass()) {
             requested.add(tablet);
-            dispatchSteps();
+            startPasses();
         }
     }
 
-    private void dispatchSteps() {
+    private void startPasses() {
+        List<Pass> started = new ArrayList<>();
         for (var iterator = requested.iterator(); iterator.hasNext() && resolving.size() < MAX_OPEN_PASS_COUNT; ) {
             KeyTablet tablet = iterator.next();
             if (!resolving.contains(tablet)) {
                 iterator.remove();
                 if (tablet.needsPass()) {
                     resolving.add(tablet);
-                    runnablePasses.add(new Pass(tablet));
+                    started.add(new Pass(tablet));
                 }
             }
         }
-        while (!runnablePasses.isEmpty() && runningCount < environment.workers().getParallelism(WorkClass.COPY)) {
-            startStep(runnablePasses.remove());
-        }
+        started.forEach(this::continuePass);
     }
 
-    private void startStep(Pass pass) {
+    private void continuePass(Pass pass) {
+        submitStep(pass, pass::planJoins, joins -> {
+            pass.runningJoinCount = joins.size();
+            joins.forEach(join -> continueJoin(pass, join));
+            if (joins.isEmpty()) {
+                finishPass(pass);
+            }
+        }, () -> finishPass(pass));
+    }
+
+    private void continueJoin(Pass pass, KeyJoin join) {
+        Runnable endJoin = () -> {
+            if (--pass.runningJoinCount > 0) {
+                return;
+            }
+            if (pass.isAborted) {
+                finishPass(pass);
+            } else {
+                continuePass(pass);
+            }
+        };
+        submitStep(pass, join::runStep, isFinished -> {
+            limitMemory(pass);
+            if (isFinished || !pass.derivesVectors) {
+                endJoin.run();
+            } else {
+                continueJoin(pass, join);
+            }
+        }, endJoin);
+    }
+
+    /// @param onAbort runs instead of `onResult` once a step of the pass has failed or its replica is gone
+    private <T> void submitStep(Pass pass, Callable<T> step, Consumer<T> onResult, Runnable onAbort) {
         Replica replica = pass.tablet.getReplica();
-        runningCount++;
         Futures.addCallback(
-                replica.selectDisk().submitTask(WorkClass.COPY, pass::runStep),
+                replica.selectDisk().submitTask(WorkClass.KEY_INDEX, step),
                 environment.scheduler(),
                 result -> {
-                    runningCount--;
-                    if (result.isPresent() || replica.isRemoved()) {
-                        finishPass(pass, result.orElse(null));
+                    pass.isAborted |= replica.isRemoved();
+                    if (pass.isAborted) {
+                        onAbort.run();
                     } else {
-                        limitMemory(pass);
-                        runnablePasses.add(pass);
+                        onResult.accept(result);
                     }
-                    dispatchSteps();
                 },
                 failure -> {
-                    runningCount--;
-                    pass.tablet.reportDamage(pass.segments, CinderException.from(failure));
-                    finishPass(pass, null);
-                    dispatchSteps();
+                    pass.isAborted = true;
+                    pass.tablet.reportDamage(pass.segments, failure);
+                    onAbort.run();
                 });
     }
 
-    private void finishPass(Pass pass, KeyTablet.@Nullable Resolution result) {
+    private void finishPass(Pass pass) {
         pass.lease.close();
-        limitMemory(pass);
         resolving.remove(pass.tablet);
-        pass.tablet.recordPass(result);
+        pass.tablet.recordPass(pass.result);
         onResolved.accept(pass.tablet);
+        startPasses();
     }
 
     /// Above the limit, all vectors lose their logs. If that is not enough, the tablet of `pass` loses its vectors.
@@ -116,7 +143,7 @@ final class KeyResolver {
         }
     }
 
-    /// The event loop creates it, and then it belongs to one worker at a time.
+    /// The event loop creates it, and shares it with one call of [#planJoins] at a time.
     private final class Pass {
         final KeyTablet tablet;
         final TabletSegments segments;
@@ -125,6 +152,9 @@ final class KeyResolver {
         final TransactionSet reverts;
 
         boolean derivesVectors = true;
+        boolean isAborted;
+        int runningJoinCount;
+        KeyTablet.@Nullable Resolution result;
 
         @Nullable
         KeyView view;
@@ -140,14 +170,16 @@ final class KeyResolver {
             reverts = requireNonNull(tablet.findReverts());
         }
 
-        Optional<KeyTablet.Resolution> runStep() {
+        /// Returns the next joins. If there are none, it sets the result.
+        List<KeyJoin> planJoins() {
             if (view == null) {
                 List<KeySegment> opened = segments.openSegments(version);
                 view = tablet.createView(opened, version, reverts);
                 joins = fitsMemory(view) ? new ResolutionPass(view, opened) : null;
             }
-            if (derivesVectors && joins != null && !joins.runStep()) {
-                return Optional.empty();
+            List<KeyJoin> next = derivesVectors && joins != null ? joins.startNextJoins() : List.of();
+            if (!next.isEmpty()) {
+                return next;
             }
             KeyView finished = view;
             List<RowsetSummary> summaries = segments.rowsets().stream()
@@ -156,7 +188,8 @@ final class KeyResolver {
                             entry -> entry.rowset().getVersions().getMinVersion()))
                     .map(entry -> RowsetSummary.compute(entry, finished))
                     .toList();
-            return Optional.of(new KeyTablet.Resolution(segments, version, reverts, summaries));
+            result = new KeyTablet.Resolution(segments, version, reverts, summaries);
+            return List.of();
         }
 
         /// A tablet without vectors gets them only if there is room to spare, so that it does not lose them again.

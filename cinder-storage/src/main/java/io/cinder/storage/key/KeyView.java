@@ -23,7 +23,7 @@ final class KeyView {
     private final List<Source> sources = new ArrayList<>();
 
     record Source(KeySegment segment, VersionSet versions) {
-        KeyCursor openCursor() {
+        private KeyCursor openCursor() {
             return new KeyCursor(segment, versions);
         }
     }
@@ -141,7 +141,7 @@ final class KeyView {
 
     private static boolean hasLosers(KeySegment segment, List<RowBitmap> winners) {
         for (int index = 0; index < winners.size(); index++) {
-            if (!winners.get(index).containsAllRows(segment.getSegment().getRowCount(index))) {
+            if (winners.get(index).countHiddenRows(0, segment.getSegment().getRowCount(index)) > 0) {
                 return true;
             }
         }
@@ -185,7 +185,7 @@ final class KeyView {
                 : null;
     }
 
-    private static VersionSet limitVersions(VersionSet versions, long lastVersion) {
+    static VersionSet limitVersions(VersionSet versions, long lastVersion) {
         return versions.isEmpty() || versions.getMaxVersion() <= lastVersion
                 ? versions
                 : versions.intersect(VersionSet.ofRange(1, lastVersion));

@@ -12,12 +12,9 @@ import org.jspecify.annotations.Nullable;
 /// A first join lets the vectors of new merged or repaired segments catch up with the others. A second one applies the
 /// new loads, and stops each lookup at the previous winner.
 final class ResolutionPass {
-    /// A few milliseconds, unless the pages are on disk.
-    private static final int KEYS_PER_STEP = 4_096;
-
-    private final List<KeyJoin.Segment> segments = new ArrayList<>();
+    private final List<JoinPlan.Member> segments = new ArrayList<>();
     private final Queue<Long> targetVersions = new ArrayDeque<>();
-    private @Nullable KeyJoin join;
+    private @Nullable JoinPlan plan;
 
     /// @param allSegments those of `view`
     ResolutionPass(KeyView view, List<KeySegment> allSegments) {
@@ -45,7 +42,7 @@ final class ResolutionPass {
                 vector.raiseMinVersion(stampedVersion);
             }
             segment.setVector(vector);
-            segments.add(new KeyJoin.Segment(source, vector));
+            segments.add(new JoinPlan.Member(source, vector));
         }
         // Without any vector, one join compares everything.
         if (resolvedVersion > 0) {
@@ -56,19 +53,21 @@ final class ResolutionPass {
         targetVersions.add(view.getVersion());
     }
 
-    /// Does a bounded amount of work, and returns whether the pass has finished.
-    boolean runStep() {
-        while (!targetVersions.isEmpty()) {
-            if (join == null) {
-                join = new KeyJoin(segments, targetVersions.element());
+    /// Returns the next joins, or none at the end of the pass. All earlier ones must have finished.
+    List<KeyJoin> startNextJoins() {
+        while (true) {
+            if (plan != null) {
+                plan.commitVersion();
+                plan.updateMemory();
             }
-            if (!join.resolveKeys(KEYS_PER_STEP)) {
-                break;
+            if (targetVersions.isEmpty()) {
+                return List.of();
             }
-            join = null;
-            targetVersions.remove();
+            plan = new JoinPlan(segments, targetVersions.remove());
+            List<KeyJoin> joins = plan.createJoins();
+            if (!joins.isEmpty()) {
+                return joins;
+            }
         }
-        segments.forEach(segment -> segment.source().segment().updateVectorMemory());
-        return targetVersions.isEmpty();
     }
 }

@@ -6,7 +6,7 @@ import io.cinder.storage.segment.VersionSet;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/// The delete vector of one segment: the rows that other rows supersede. Thread-safe; one thread at a time adds rows.
+/// The delete vector of one segment: the rows that other rows supersede. Thread-safe.
 ///
 /// It has a bit for each row, and a log with the version of each recent mark. A read of an earlier version undoes the
 /// later marks. The log has a limited size, so the vector serves only the versions from its *minimum version* on.
@@ -72,7 +72,7 @@ final class SupersededRows {
         return sizeBytes;
     }
 
-    /// Only the thread that adds rows may call this.
+    /// Takes no lock, so only the thread that would mark the row may call this.
     boolean containsRow(int rowGroupIndex, int row) {
         long[] bits = words[rowGroupIndex];
         return bits.length > 0 && (bits[row / Long.SIZE] >>> row & 1) != 0;

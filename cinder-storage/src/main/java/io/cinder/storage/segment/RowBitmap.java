@@ -39,13 +39,33 @@ public final class RowBitmap implements RowMask.RowGroupMask {
         return (hiddenWords[row / Long.SIZE] >>> row & 1) == 0;
     }
 
-    public boolean containsAllRows(int rowCount) {
-        int index = 0;
-        while (index < hiddenWords.length && hiddenWords[index] == 0) {
-            index++;
+    public int countHiddenRows(int startRow, int endRow) {
+        int count = 0;
+        for (int first = startRow & -Long.SIZE; first < endRow; first += Long.SIZE) {
+            count += Long.bitCount(hiddenWords[first / Long.SIZE] & maskRows(first, startRow, endRow));
         }
-        return index == hiddenWords.length
-                || index * Long.SIZE + Long.numberOfTrailingZeros(hiddenWords[index]) >= rowCount;
+        return count;
+    }
+
+    /// Writes the hidden or the other offsets from `startOffset` to `endOffset` to `offsets`, and returns their count.
+    ///
+    /// @param firstRow the row of offset 0
+    public int listRows(boolean isHidden, int firstRow, int startOffset, int endOffset, int[] offsets) {
+        int startRow = firstRow + startOffset;
+        int endRow = firstRow + endOffset;
+        int count = 0;
+        for (int first = startRow & -Long.SIZE; first < endRow; first += Long.SIZE) {
+            long word = hiddenWords[first / Long.SIZE];
+            for (long bits = (isHidden ? word : ~word) & maskRows(first, startRow, endRow); bits != 0; bits &= bits - 1) {
+                offsets[count++] = first - firstRow + Long.numberOfTrailingZeros(bits);
+            }
+        }
+        return count;
+    }
+
+    /// Marks those of the 64 rows from `first` on that are in the range.
+    private static long maskRows(int first, int startRow, int endRow) {
+        return -1L << Math.max(0, startRow - first) & -1L >>> Math.max(0, first + Long.SIZE - endRow);
     }
 
     @Override

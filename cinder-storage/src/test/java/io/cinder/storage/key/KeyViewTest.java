@@ -98,6 +98,21 @@ class KeyViewTest {
         assertTrue(segments.stream().anyMatch(segment -> segment.getSegment().getRowGroupCount() > 1));
     }
 
+    @Test
+    void dividesManyLoadsIntoKeyRanges() {
+        var random = new SplittableRandom(1);
+        TableSchema schema = createSchema(KeyShape.STRING, /* hasSequence= */ true);
+        for (int round = 0; round < 2; round++) {
+            for (int load = 0; load < 20; load++) {
+                addLoad(schema, KeyShape.STRING, createChanges(random, 500, 100, /* hasSequence= */ true));
+            }
+            assertEquals(4, new ResolutionPass(createView(loads.size(), revertedIds), segments).startNextJoins().size());
+            runPass(Integer.MAX_VALUE);
+            checkView(loads.size(), revertedIds, "after the pass");
+            checkView(loads.size() - 10, revertedIds, "within the pass");
+        }
+    }
+
     private void runSteps(KeyShape shape, int seed, int stepCount, int keyCount, int maxRowCount) throws IOException {
         var random = new SplittableRandom(seed);
         boolean hasSequence = seed % 3 != 0;
@@ -172,8 +187,19 @@ class KeyViewTest {
     /// A pass that ends early leaves its marks, as after a failed read.
     private void runPass(int maxStepCount) {
         var pass = new ResolutionPass(createView(loads.size(), revertedIds), segments);
-        for (int count = 1; !pass.runStep() && count < maxStepCount; count++) {
-            checkView(loads.size(), revertedIds, "during a pass");
+        int stepCount = 0;
+        for (List<KeyJoin> joins = pass.startNextJoins(); !joins.isEmpty(); joins = pass.startNextJoins()) {
+            for (KeyJoin join : joins.reversed()) {
+                for (boolean isFinished = false; !isFinished; ) {
+                    isFinished = join.runStep();
+                    if (Integer.bitCount(++stepCount) == 1) {
+                        checkView(loads.size(), revertedIds, "during a pass");
+                    }
+                    if (stepCount == maxStepCount) {
+                        return;
+                    }
+                }
+            }
         }
     }
 

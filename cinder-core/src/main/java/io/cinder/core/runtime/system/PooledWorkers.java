@@ -30,6 +30,9 @@ public final class PooledWorkers implements Workers, AutoCloseable {
     /// A log has at most one write and one fsync in progress; the others serve file creation and metadata.
     private static final int LOG_IO_THREAD_COUNT = 4;
 
+    /// At 200 µs for a read, they look up 80,000 keys a second whose pages are not cached.
+    private static final int KEY_INDEX_THREAD_COUNT = 16;
+
     private static final long IDLE_TIMEOUT_SECONDS = 60;
 
     /// A tenth of the normal scheduling weight. Less would delay safepoints, which wait for preempted threads.
@@ -127,6 +130,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
     public int getParallelism(WorkClass workClass) {
         return switch (workClass) {
             case LOG_IO -> LOG_IO_THREAD_COUNT;
+            case KEY_INDEX -> Math.max(KEY_INDEX_THREAD_COUNT, processorCount);
             // One adds deltas, and one flushes.
             case VIEW -> 2;
             case LOAD, DISK_LOAD, QUERY, BULK -> Math.max(2, processorCount);
@@ -210,7 +214,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
         ThreadFactory threads = Thread.ofPlatform().daemon().name(namePrefix, 1).factory();
         int niceIncrement = switch (workClass) {
             case LOG_IO, LOAD, DISK_LOAD, VIEW -> 0;
-            case QUERY, BACKGROUND, COPY, BULK_IO -> ThreadPriority.QUERY_NICE_INCREMENT;
+            case QUERY, BACKGROUND, COPY, KEY_INDEX, BULK_IO -> ThreadPriority.QUERY_NICE_INCREMENT;
             case BACKLOG, DISK_BACKLOG, BULK -> BULK_NICE_INCREMENT;
         };
         if (niceIncrement == 0) {
