@@ -1,4 +1,6 @@
 package io.cinder.load.backup;
+import java.util.concurrent.atomic.AtomicLong;
+import com.google.common.hash.Hashing;
 
 import static java.util.Objects.requireNonNull;
 
@@ -89,14 +91,12 @@ final class TabletExporter {
     }
 
     FilesCopied exportTablet(List<TabletIndex.Part> earlierParts) {
-        // A later load replaces rows of earlier parts, and a revert brings others back.
-        if (task.schema().isKeyTable() && !earlierParts.isEmpty()) {
-            return exportTablet(List.of());
-        }
+        long winnerDigest = task.schema().isKeyTable() ? computeWinnerDigest() : 0;
         Set<TabletIndex.FileEntry> storedFiles =
                 earlierParts.isEmpty() ? Set.of() : Set.copyOf(listFiles().values());
         List<TabletIndex.Part> intactParts = earlierParts.stream()
                 .filter(part -> listVersions().containsAll(getVersions(part)) && storedFiles.containsAll(part.files()))
+                .filter(part -> part.winnerDigest() == winnerDigest)
                 .toList();
         List<TabletIndex.Part> parts = new ArrayList<>(selectUnchangedParts(intactParts));
         parts.removeIf(part -> !part.files().stream()
@@ -105,7 +105,7 @@ final class TabletExporter {
         VersionSet missingVersions =
                 listVersions().subtract(VersionSet.unionOf(Lists.transform(parts, TabletExporter::getVersions)));
         if (!missingVersions.isEmpty()) {
-            parts.add(writePart(missingVersions));
+            parts.add(writePart(missingVersions, winnerDigest));
         }
         var index = new TabletIndex(task.snapshot(), parts);
         if (!missingVersions.isEmpty()) {
@@ -118,6 +118,16 @@ final class TabletExporter {
                         index.getRowCount(),
                         index.getSizeBytes(),
                         index.getSizeBytes() - reusedBytes);
+    }
+
+    /// In a key table, a version loses rows to later loads and regains others by their reverts, so only a whole tablet
+    /// is reused. At one tablet version, each revert that matters changes the row count of some version.
+    private long computeWinnerDigest() {
+        var digest = new AtomicLong(task.version());
+        readSegments(listVersions(), selection -> SegmentSelection.readVersions(List.of(selection))
+                .forEach(entry -> digest.addAndGet(entry.rowCount()
+                        * Hashing.murmur3_128().hashLong(entry.version()).asLong())));
+        return digest.get();
     }
 
     /// Reads `file` as a restore does, because corruption changes neither its size nor its version.
@@ -178,7 +188,7 @@ final class TabletExporter {
         return rowCounts;
     }
 
-    private TabletIndex.Part writePart(VersionSet versions) {
+    private TabletIndex.Part writePart(VersionSet versions, long winnerDigest) {
         readSegments(versions, selection -> {
             Map<Integer, DeleteVector> removedRows = findRemovedRows(selection.segment());
             var eraser = new SegmentEraser(task.schema(), selection.segment());
@@ -202,7 +212,7 @@ final class TabletExporter {
                 writtenPaths.stream()
                         .map(path -> Optional.ofNullable(storedFiles.get(path))
                                 .orElseThrow(() -> files.createLostWriteError(path)))
-                        .toList());
+                        .toList(), winnerDigest);
     }
 
     private void addSegment(ByteBuffer segment) {
@@ -259,7 +269,8 @@ final class TabletExporter {
     }
 
     private Map<Integer, DeleteVector> findRemovedRows(Segment segment) {
-        return removals.findRemovedRows(segment, onStep);
+        // The selections of a key table lack the reverted versions.
+        return segment.hasKeyIndex() ? Map.of() : removals.findRemovedRows(segment, onStep);
     }
 
     private VersionSet listVersions() {

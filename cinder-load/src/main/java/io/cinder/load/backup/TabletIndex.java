@@ -11,7 +11,8 @@ record TabletIndex(CommittedPosition snapshot, List<Part> parts) {
     static final RecordCodec<TabletIndex> CODEC = RecordCodec.of(TabletIndex.class);
 
     /// @param versionRanges as `VersionSet` stores them
-    record Part(long[] versionRanges, long rowCount, List<FileEntry> files) {}
+    /// @param winnerDigest identifies the rows of a key table, and is 0 for other tables
+    record Part(long[] versionRanges, long rowCount, List<FileEntry> files, long winnerDigest) {}
 
     /// @param version the ETag or the modification time after the write
     record FileEntry(String path, long sizeBytes, String version) {}

@@ -137,7 +137,8 @@ final class RowGroupReader {
 
         RowRange(RowGroupQueue.RowGroup rowGroup, int startRow, int endRow) {
             this.rowGroup = rowGroup;
-            removals = removalFilters.isEmpty()
+            // The selections of a key table lack the reverted versions.
+            removals = removalFilters.isEmpty() || rowGroup.selection().mask() != null
                     ? null
                     : new RowGroupRemovals(removalFilters, rowGroup, this::addChunkBytes);
             this.startRow = startRow;

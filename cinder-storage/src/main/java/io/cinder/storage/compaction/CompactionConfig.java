@@ -83,7 +83,7 @@ public record CompactionConfig(
         for (Rowset rowset : replica.getRowsets()) {
             boolean isMergeable = rowset.getLoadTransactionId() != null
                     ? rowset.getSizeBytes() < maxMergeBytes / 4
-                    : rowset.getSizeBytes() < largeSegmentBytes;
+                    : rowset.getSizeBytes() < largeSegmentBytes / 4;
             count += isMergeable && !rowset.isUnmergeable() ? 1 : 0;
         }
         return count;

@@ -15,7 +15,11 @@ import java.util.function.Predicate;
 ///
 /// No result exceeds `maxMergeBytes` with its history, because repair copies a rowset as a whole.
 final class KeyCompactionPolicy {
-    private static final double MAX_DEAD_ROW_FRACTION = 0.15;
+    /// A tablet gains versions for as long as it exists, and a merge holds about 150 bytes for each that has rows. This
+    /// is half a million of them.
+    static final int MAX_VERSION_TABLE_BYTES = 2 << 20;
+
+    static final double MAX_DEAD_ROW_FRACTION = 0.15;
 
     /// A merge of fewer rows costs about as much as its fixed work.
     private static final long SMALL_ROW_COUNT = 2_048;
@@ -157,6 +161,7 @@ final class KeyCompactionPolicy {
         private int segmentCount;
         private long activeBytes;
         private long sizeBytes;
+        private long versionTableBytes;
         private long totalWeight;
         private long maxWeight;
 
@@ -166,12 +171,14 @@ final class KeyCompactionPolicy {
 
         boolean tryAdd(RowsetSummary rowset) {
             if (segmentCount + rowset.activeSegmentCount() > config.maxFanIn()
+                    || versionTableBytes + rowset.versionTableBytes() > MAX_VERSION_TABLE_BYTES
                     || activeBytes + rowset.activeBytes() >= limitBytes
                     || sizeBytes + rowset.getRowset().getSizeBytes() > config.maxMergeBytes()) {
                 return false;
             }
             segmentCount += rowset.activeSegmentCount();
             activeBytes += rowset.activeBytes();
+            versionTableBytes += rowset.versionTableBytes();
             sizeBytes += rowset.getRowset().getSizeBytes();
             long weight = Math.max(SMALL_ROW_COUNT, rowset.getLiveRowCount());
             totalWeight += weight;

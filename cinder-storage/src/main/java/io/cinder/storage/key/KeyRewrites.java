@@ -1,4 +1,8 @@
 package io.cinder.storage.key;
+import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.RowBitmap;
+import io.cinder.storage.segment.KeyIndex;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.cinder.storage.key.SegmentHandle.KeyRowset;
@@ -39,7 +43,9 @@ final class KeyRewrites {
         ///
         /// @param finalHistoryBytes history segments of this size are never merged
         void write(KeyRowsetWriter output, long finalHistoryBytes) throws IOException {
-            output.mergeRows(winners, view.createStamp(Kind.CURRENT, view.getVersion()));
+            for (List<SegmentSelection> rows : separateTombstones()) {
+                output.mergeRows(rows, view.createStamp(Kind.CURRENT, view.getVersion()));
+            }
             output.mergeRows(losers, view.createStamp(Kind.HISTORY, view.getVersion()));
             List<SegmentHandle> merged = selectHistoryToMerge(inactive, finalHistoryBytes);
             if (!merged.isEmpty()) {
@@ -57,6 +63,36 @@ final class KeyRewrites {
                     output.keepSegment(handle);
                 }
             }
+        }
+
+        /// Winning tombstones stay for good. Many of them get a segment of their own, which scans skip.
+        private List<List<SegmentSelection>> separateTombstones() {
+            List<SegmentSelection> upserts = new ArrayList<>();
+            List<SegmentSelection> tombstones = new ArrayList<>();
+            long winnerCount = 0;
+            long tombstoneCount = 0;
+            for (SegmentSelection selection : winners) {
+                Segment segment = selection.segment();
+                KeyIndex index = segment.openKeyIndex();
+                List<RowBitmap> upsertRows = new ArrayList<>();
+                List<RowBitmap> tombstoneRows = new ArrayList<>();
+                for (int rowGroupIndex = 0; rowGroupIndex < segment.getRowGroupCount(); rowGroupIndex++) {
+                    int rowCount = segment.getRowCount(rowGroupIndex);
+                    long[] flags = RowBitmap.allocateWords(rowCount);
+                    index.readTombstones(rowGroupIndex, flags);
+                    RowBitmap rows = RowBitmap.copyOf(requireNonNull(selection.mask()).openRowGroup(rowGroupIndex), rowCount);
+                    upsertRows.add(rows.intersect(new RowBitmap(flags)));
+                    tombstoneRows.add(rows.intersect(new RowBitmap(flags).invert()));
+                    winnerCount += rowCount - rows.countHiddenRows(0, rowCount);
+                    tombstoneCount += rowCount - tombstoneRows.getLast().countHiddenRows(0, rowCount);
+                }
+                upserts.add(new SegmentSelection(segment, selection.versions(), upsertRows::get));
+                tombstones.add(new SegmentSelection(segment, selection.versions(), tombstoneRows::get));
+            }
+            return tombstoneCount >= Segment.BLOCK_ROW_COUNT
+                            && tombstoneCount > KeyCompactionPolicy.MAX_DEAD_ROW_FRACTION * winnerCount
+                    ? List.of(upserts, tombstones)
+                    : List.of(winners);
         }
 
         private void addSegment(SegmentHandle handle) {
@@ -166,8 +202,13 @@ final class KeyRewrites {
                 .sorted(Comparator.comparingLong(handle -> handle.getStored().getSizeBytes()))
                 .toList();
         long totalBytes = 0;
+        long versionTableBytes = 0;
         int count = 0;
         for (int index = 0; index < candidates.size(); index++) {
+            versionTableBytes += candidates.get(index).openSegment().getSegment().getVersionTableBytes();
+            if (versionTableBytes > KeyCompactionPolicy.MAX_VERSION_TABLE_BYTES) {
+                break;
+            }
             long sizeBytes = candidates.get(index).getStored().getSizeBytes();
             totalBytes += sizeBytes;
             count = totalBytes >= HISTORY_FAN_IN * sizeBytes ? index + 1 : count;

@@ -27,6 +27,7 @@ final class KeySegment implements AutoCloseable {
     private final VersionSet versions;
     private final long rowCount;
     private final KeyIndex index;
+    private final boolean hasOnlyTombstones;
     private final @Nullable ResolutionStamp stamp;
     private final KeyMemory memory;
     private final MemoryReservation indexMemory;
@@ -51,6 +52,7 @@ final class KeySegment implements AutoCloseable {
         rowCount = segment.getRowCount();
         versions = rowsetVersions.intersect(VersionSet.ofRange(segment.getMinVersion(), segment.getMaxVersion()));
         index = segment.openKeyIndex();
+        hasOnlyTombstones = index.countTombstones() == rowCount;
         stamp = segment.findResolutionStamp();
         directories = new KeyIndex.Directory[segment.getRowGroupCount()];
         filters = new KeyFilter[segment.getRowGroupCount()];
@@ -74,6 +76,10 @@ final class KeySegment implements AutoCloseable {
 
     boolean hasRows() {
         return rowCount > 0 && !versions.isEmpty();
+    }
+
+    boolean hasOnlyTombstones() {
+        return hasOnlyTombstones;
     }
 
     KeyIndex getIndex() {

@@ -95,6 +95,9 @@ final class KeyView {
         List<SegmentSelection> selections = new ArrayList<>(sources.size());
         for (Source source : sources) {
             KeySegment segment = source.segment();
+            if (!includesTombstones && segment.hasOnlyTombstones()) {
+                continue;
+            }
             selections.add(new SegmentSelection(
                     segment.getSegment(),
                     source.versions(),

@@ -13,6 +13,7 @@ record RowsetSummary(
         long activeBytes,
         long activeRowCount,
         long deadRowCount,
+        long versionTableBytes,
         long minHistoryVersion) {
     private static final int TYPICAL_ROW_BYTES = 32;
 
@@ -22,6 +23,7 @@ record RowsetSummary(
         long sizeBytes = 0;
         long rowCount = 0;
         long deadRowCount = 0;
+        long versionTableBytes = 0;
         long minHistoryVersion = Long.MAX_VALUE;
         for (SegmentHandle handle : entry.handles()) {
             KeySegment segment = handle.openSegment();
@@ -32,11 +34,12 @@ record RowsetSummary(
                 segmentCount++;
                 sizeBytes += segment.getSegment().getSizeBytes();
                 rowCount += segment.getRowCount();
+                versionTableBytes += segment.getSegment().getVersionTableBytes();
                 deadRowCount += (vector == null ? 0 : vector.getRowCount())
                         + segment.countRowsOutside(view.getEffectiveVersions(segment));
             }
         }
-        return new RowsetSummary(entry, segmentCount, sizeBytes, rowCount, deadRowCount, minHistoryVersion);
+        return new RowsetSummary(entry, segmentCount, sizeBytes, rowCount, deadRowCount, versionTableBytes, minHistoryVersion);
     }
 
     /// Describes a rowset that no view covers.
@@ -45,7 +48,7 @@ record RowsetSummary(
         long sizeBytes = rowset.getSizeBytes();
         // The segments of a merged one may be history, which a merge does not reduce.
         int segmentCount = rowset.getLoadTransactionId() == null ? 1 : rowset.getSegmentCount();
-        return new RowsetSummary(entry, segmentCount, sizeBytes, sizeBytes / TYPICAL_ROW_BYTES, 0, Long.MAX_VALUE);
+        return new RowsetSummary(entry, segmentCount, sizeBytes, sizeBytes / TYPICAL_ROW_BYTES, 0, 0, Long.MAX_VALUE);
     }
 
     Rowset getRowset() {

@@ -79,6 +79,10 @@ public final class KeyIndex {
         return tombstoneCounts[rowGroupIndex];
     }
 
+    public long countTombstones() {
+        return Arrays.stream(tombstoneCounts).asLongStream().sum();
+    }
+
     public Directory readDirectory(int rowGroupIndex) {
         return new Directory(readPart(rowGroupIndex, pagesLengths[rowGroupIndex], directoryLengths[rowGroupIndex]));
     }

@@ -35,6 +35,12 @@ public final class RowBitmap implements RowMask.RowGroupMask {
         return new RowBitmap(inverted);
     }
 
+    public RowBitmap intersect(RowBitmap other) {
+        long[] words = new long[hiddenWords.length];
+        Arrays.setAll(words, index -> hiddenWords[index] | other.hiddenWords[index]);
+        return new RowBitmap(words);
+    }
+
     public boolean containsRow(int row) {
         return (hiddenWords[row / Long.SIZE] >>> row & 1) == 0;
     }

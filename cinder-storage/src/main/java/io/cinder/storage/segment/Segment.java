@@ -114,6 +114,11 @@ public final class Segment {
         return footer.findSection(SegmentSection.COMBINED_VERSIONS) != null;
     }
 
+    /// Returns the size of what [#readVersions] reads.
+    public int getVersionTableBytes() {
+        return footer.versionTableLength();
+    }
+
     /// Returns whether it belongs to a key table.
     public boolean hasKeyIndex() {
         return footer.findSection(SegmentSection.KEY_INDEX) != null;

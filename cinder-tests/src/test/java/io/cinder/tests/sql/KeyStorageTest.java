@@ -50,7 +50,19 @@ class KeyStorageTest {
         assertThat(query("SELECT table_rows FROM information_schema.tables WHERE table_schema = DATABASE()"))
                 .containsExactly("4999");
         assertThat(query("EXPLAIN SELECT * FROM stock WHERE id = 7").toString()).contains("tablets=1");
-        assertRefused("DELETE FROM stock WHERE note = 'new'", "not supported on key table");
+    }
+
+    @Test
+    void scansSkipTheTombstonesOfAMergedTable() {
+        database = cluster.createDatabase(STOCK);
+        pushChanges("rows", formatChanges(0, 50_000, 1, "a"));
+        pushChanges("deletions", formatChanges(100, 50_000, 2, "").replace(",0\n", ",1\n"));
+        Waits.waitUntil(
+                "a scan reads only the remaining rows",
+                TestCluster.TIMEOUT,
+                () -> query("EXPLAIN ANALYZE SELECT SUM(changed) FROM stock").toString().contains("scannedRows=100 "));
+        pushChanges("late", formatChanges(0, 50_000, 1, "late"));
+        assertThat(query("SELECT COUNT(*), MAX(id), MIN(note) FROM stock")).containsExactly("100|99|late");
     }
 
     @Test
@@ -100,10 +112,14 @@ class KeyStorageTest {
         pushChanges("wrong", "3,5,wrong,0\n");
         cluster.runBackupJob(database, "BACKUP SNAPSHOT monday TO " + database);
         pushChanges("second", "1,2,new,0\n2,2,,1\n");
+        // The revert then changes neither the versions nor the row counts of the tablets.
+        cluster.runBackupJob(database, "BACKUP SNAPSHOT unreverted TO " + database);
         query("REVERT LOAD WHERE LABEL = 'wrong'");
         String repository = database;
+        cluster.runBackupJob(database, "BACKUP SNAPSHOT first TO " + repository);
         assertThat(cluster.runBackupJob(database, "BACKUP SNAPSHOT tuesday TO " + repository))
-                .containsEntry("Rows", "3");
+                .containsEntry("Rows", "3")
+                .containsEntry("CopiedBytes", "0");
 
         database = cluster.createDatabase();
         cluster.runBackupJob(database, "RESTORE SNAPSHOT tuesday FROM " + repository);
