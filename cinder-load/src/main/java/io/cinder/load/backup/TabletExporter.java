@@ -1,6 +1,4 @@
 package io.cinder.load.backup;
-import java.util.concurrent.atomic.AtomicLong;
-import com.google.common.hash.Hashing;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
+import com.google.common.hash.Hashing;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -124,9 +124,13 @@ final class TabletExporter {
     /// is reused. At one tablet version, each revert that matters changes the row count of some version.
     private long computeWinnerDigest() {
         var digest = new AtomicLong(task.version());
-        readSegments(listVersions(), selection -> SegmentSelection.readVersions(List.of(selection))
-                .forEach(entry -> digest.addAndGet(entry.rowCount()
-                        * Hashing.murmur3_128().hashLong(entry.version()).asLong())));
+        readSegments(
+                listVersions(),
+                selection -> SegmentSelection.readVersions(List.of(selection))
+                        .forEach(entry -> digest.addAndGet(entry.rowCount()
+                                * Hashing.murmur3_128()
+                                        .hashLong(entry.version())
+                                        .asLong())));
         return digest.get();
     }
 
@@ -212,7 +216,8 @@ final class TabletExporter {
                 writtenPaths.stream()
                         .map(path -> Optional.ofNullable(storedFiles.get(path))
                                 .orElseThrow(() -> files.createLostWriteError(path)))
-                        .toList(), winnerDigest);
+                        .toList(),
+                winnerDigest);
     }
 
     private void addSegment(ByteBuffer segment) {

@@ -8,7 +8,8 @@ import io.cinder.core.batch.StringVector;
 import io.cinder.query.operator.Operator;
 import io.cinder.storage.segment.RowBitmap;
 
-/// Removes the superseded rows of a key table from a batch, by moving its last rows to their indexes. So the cost follows
+/// Removes the superseded rows of a key table from a batch, by moving its last rows to their indexes. So the cost
+/// follows
 /// the hidden rows and not the remaining ones, whose order changes. One thread at a time.
 final class HiddenRowRemover {
     private final int[] targetRows = new int[Operator.BATCH_ROW_COUNT];

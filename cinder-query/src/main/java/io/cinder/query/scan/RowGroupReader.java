@@ -1,9 +1,8 @@
 package io.cinder.query.scan;
-import com.google.common.base.Suppliers;
-import io.cinder.storage.segment.RowBitmap;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
@@ -19,6 +18,7 @@ import io.cinder.sql.expression.Evaluator;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.Vectors;
 import io.cinder.storage.segment.ColumnChunk;
+import io.cinder.storage.segment.RowBitmap;
 import io.cinder.storage.segment.RowMask;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentVersion;

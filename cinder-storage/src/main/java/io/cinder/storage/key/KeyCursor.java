@@ -3,7 +3,6 @@ package io.cinder.storage.key;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.storage.segment.EncodedKey;
-import io.cinder.storage.segment.KeyFilter;
 import io.cinder.storage.segment.KeyIndex;
 import io.cinder.storage.segment.KeyPage;
 import io.cinder.storage.segment.SortedKeys;

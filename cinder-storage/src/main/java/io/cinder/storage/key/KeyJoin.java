@@ -2,7 +2,6 @@ package io.cinder.storage.key;
 
 import io.cinder.storage.segment.EncodedKey;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;

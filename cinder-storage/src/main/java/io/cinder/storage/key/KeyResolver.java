@@ -1,25 +1,21 @@
 package io.cinder.storage.key;
-import java.util.concurrent.Callable;
-import java.util.ArrayList;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.file.FileLease;
 import io.cinder.storage.replica.Replica;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,13 +66,17 @@ final class KeyResolver {
     }
 
     private void continuePass(Pass pass) {
-        submitStep(pass, pass::planJoins, joins -> {
-            pass.runningJoinCount = joins.size();
-            joins.forEach(join -> continueJoin(pass, join));
-            if (joins.isEmpty()) {
-                finishPass(pass);
-            }
-        }, () -> finishPass(pass));
+        submitStep(
+                pass,
+                pass::planJoins,
+                joins -> {
+                    pass.runningJoinCount = joins.size();
+                    joins.forEach(join -> continueJoin(pass, join));
+                    if (joins.isEmpty()) {
+                        finishPass(pass);
+                    }
+                },
+                () -> finishPass(pass));
     }
 
     private void continueJoin(Pass pass, KeyJoin join) {
@@ -90,14 +90,18 @@ final class KeyResolver {
                 continuePass(pass);
             }
         };
-        submitStep(pass, join::runStep, isFinished -> {
-            limitMemory(pass);
-            if (isFinished || !pass.derivesVectors) {
-                endJoin.run();
-            } else {
-                continueJoin(pass, join);
-            }
-        }, endJoin);
+        submitStep(
+                pass,
+                join::runStep,
+                isFinished -> {
+                    limitMemory(pass);
+                    if (isFinished || !pass.derivesVectors) {
+                        endJoin.run();
+                    } else {
+                        continueJoin(pass, join);
+                    }
+                },
+                endJoin);
     }
 
     /// @param onAbort runs instead of `onResult` once a step of the pass has failed or its replica is gone

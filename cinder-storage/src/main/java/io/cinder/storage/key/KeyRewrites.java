@@ -1,12 +1,13 @@
 package io.cinder.storage.key;
-import io.cinder.storage.segment.Segment;
-import io.cinder.storage.segment.RowBitmap;
-import io.cinder.storage.segment.KeyIndex;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.cinder.storage.key.SegmentHandle.KeyRowset;
+import io.cinder.storage.segment.KeyIndex;
 import io.cinder.storage.segment.ResolutionStamp.Kind;
+import io.cinder.storage.segment.RowBitmap;
+import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.SegmentVersion;
 import io.cinder.storage.segment.VersionSet;
@@ -80,7 +81,8 @@ final class KeyRewrites {
                     int rowCount = segment.getRowCount(rowGroupIndex);
                     long[] flags = RowBitmap.allocateWords(rowCount);
                     index.readTombstones(rowGroupIndex, flags);
-                    RowBitmap rows = RowBitmap.copyOf(requireNonNull(selection.mask()).openRowGroup(rowGroupIndex), rowCount);
+                    RowBitmap rows =
+                            RowBitmap.copyOf(requireNonNull(selection.mask()).openRowGroup(rowGroupIndex), rowCount);
                     upsertRows.add(rows.intersect(new RowBitmap(flags)));
                     tombstoneRows.add(rows.intersect(new RowBitmap(flags).invert()));
                     winnerCount += rowCount - rows.countHiddenRows(0, rowCount);
@@ -205,7 +207,8 @@ final class KeyRewrites {
         long versionTableBytes = 0;
         int count = 0;
         for (int index = 0; index < candidates.size(); index++) {
-            versionTableBytes += candidates.get(index).openSegment().getSegment().getVersionTableBytes();
+            versionTableBytes +=
+                    candidates.get(index).openSegment().getSegment().getVersionTableBytes();
             if (versionTableBytes > KeyCompactionPolicy.MAX_VERSION_TABLE_BYTES) {
                 break;
             }

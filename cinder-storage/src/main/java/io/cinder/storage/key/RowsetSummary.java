@@ -39,7 +39,8 @@ record RowsetSummary(
                         + segment.countRowsOutside(view.getEffectiveVersions(segment));
             }
         }
-        return new RowsetSummary(entry, segmentCount, sizeBytes, rowCount, deadRowCount, versionTableBytes, minHistoryVersion);
+        return new RowsetSummary(
+                entry, segmentCount, sizeBytes, rowCount, deadRowCount, versionTableBytes, minHistoryVersion);
     }
 
     /// Describes a rowset that no view covers.

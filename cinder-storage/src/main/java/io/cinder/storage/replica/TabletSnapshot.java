@@ -22,8 +22,8 @@ public interface TabletSnapshot extends AutoCloseable {
     }
 
     /// Like [#openSegments(List, LongConsumer)], and the only way to read a key table. Its selections have masks, which
-    /// hide the rows that do not win their keys, and lack the reverted versions. For other tables, the caller applies
-    /// the removals of `scope`.
+    /// hide the rows that do not win their keys, and lack the reverted versions. For other tables, the caller
+    /// applies the removals of `scope`.
     ///
     /// @throws ErasedSnapshotException if the snapshot has left the history of a key table
     default List<SegmentSelection> openVisibleSegments(

@@ -62,7 +62,9 @@ public final class RowBitmap implements RowMask.RowGroupMask {
         int count = 0;
         for (int first = startRow & -Long.SIZE; first < endRow; first += Long.SIZE) {
             long word = hiddenWords[first / Long.SIZE];
-            for (long bits = (isHidden ? word : ~word) & maskRows(first, startRow, endRow); bits != 0; bits &= bits - 1) {
+            for (long bits = (isHidden ? word : ~word) & maskRows(first, startRow, endRow);
+                    bits != 0;
+                    bits &= bits - 1) {
                 offsets[count++] = first - firstRow + Long.numberOfTrailingZeros(bits);
             }
         }

@@ -26,6 +26,8 @@ import java.util.zip.CRC32C;
 /// dictionary codes, or the high words and then the low words of wide decimals. See [PackedIntegers] and
 /// [DictionaryCodec]. A merged segment has a version table, and the column [Segment#VERSION_COLUMN].
 ///
+/// Each row group of a key table ends with a chunk of its [KeyIndex].
+///
 /// New structures are [SegmentSection]s, and need no new version. Releases before 0.4.0 ignore the bytes after
 /// `minSnapshot`, so the earlier versions can have optional sections without pages. A writer uses the earliest version
 /// that suffices for its table:

@@ -106,7 +106,11 @@ class KeyViewTest {
             for (int load = 0; load < 20; load++) {
                 addLoad(schema, KeyShape.STRING, createChanges(random, 500, 100, /* hasSequence= */ true));
             }
-            assertEquals(4, new ResolutionPass(createView(loads.size(), revertedIds), segments).startNextJoins().size());
+            assertEquals(
+                    4,
+                    new ResolutionPass(createView(loads.size(), revertedIds), segments)
+                            .startNextJoins()
+                            .size());
             runPass(Integer.MAX_VALUE);
             checkView(loads.size(), revertedIds, "after the pass");
             checkView(loads.size() - 10, revertedIds, "within the pass");

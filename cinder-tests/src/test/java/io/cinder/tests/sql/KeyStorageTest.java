@@ -60,7 +60,9 @@ class KeyStorageTest {
         Waits.waitUntil(
                 "a scan reads only the remaining rows",
                 TestCluster.TIMEOUT,
-                () -> query("EXPLAIN ANALYZE SELECT SUM(changed) FROM stock").toString().contains("scannedRows=100 "));
+                () -> query("EXPLAIN ANALYZE SELECT SUM(changed) FROM stock")
+                        .toString()
+                        .contains("scannedRows=100 "));
         pushChanges("late", formatChanges(0, 50_000, 1, "late"));
         assertThat(query("SELECT COUNT(*), MAX(id), MIN(note) FROM stock")).containsExactly("100|99|late");
     }
