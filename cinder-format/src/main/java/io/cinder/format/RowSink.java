@@ -7,4 +7,9 @@ import io.cinder.core.batch.ColumnBatch;
 public interface RowSink {
     /// Returns whether the sink still refers to the dictionaries of `rows`. The next rows then only add to them.
     boolean addRows(ColumnBatch rows);
+
+    /// Returns whether a string column may have the codes of a [DigitPattern].
+    default boolean acceptsPattern(int columnIndex) {
+        return false;
+    }
 }

@@ -3,6 +3,7 @@ package io.cinder.core.batch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /// A list of UTF-8 strings in one byte array. Not thread-safe.
 ///
@@ -14,6 +15,17 @@ public final class StringDictionary {
     private byte[] bytes = new byte[PADDING_BYTES];
     private int[] offsets = new int[1];
     private int entryCount;
+    private @Nullable DigitPattern pattern;
+
+    /// Returns the meaning of negative codes. Only a consumer that has asked its producer for them meets any.
+    public @Nullable DigitPattern getPattern() {
+        return pattern;
+    }
+
+    /// Sets the pattern until [#clear].
+    public void setPattern(DigitPattern pattern) {
+        this.pattern = pattern;
+    }
 
     public int getEntryCount() {
         return entryCount;
@@ -109,6 +121,7 @@ public final class StringDictionary {
 
     public void clear() {
         entryCount = 0;
+        pattern = null;
     }
 
     /// Returns eight bytes from `offset` on, little-endian.

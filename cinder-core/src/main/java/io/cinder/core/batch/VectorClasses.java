@@ -3,6 +3,7 @@ package io.cinder.core.batch;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /// The classes of the preferred vectors. To change the lane type, a kernel calls `reinterpretShape` with a constant
@@ -12,6 +13,8 @@ import jdk.incubator.vector.VectorSpecies;
 /// Depending on the order in which they first ran, it then allocates an object per vector (journal/row-path.md).
 public final class VectorClasses {
     public static final Class<? extends ByteVector> BYTES = getByteClass(ByteVector.SPECIES_PREFERRED);
+    public static final Class<? extends ShortVector> SHORTS =
+            ShortVector.zero(ShortVector.SPECIES_PREFERRED).getClass();
     public static final Class<? extends IntVector> INTEGERS =
             IntVector.zero(IntVector.SPECIES_PREFERRED).getClass();
     public static final Class<? extends LongVector> LONGS =

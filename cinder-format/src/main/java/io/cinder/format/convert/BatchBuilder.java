@@ -58,6 +58,7 @@ public final class BatchBuilder {
     private final BitSet excludedRows = new BitSet();
     private final InvalidRows invalidRows = new InvalidRows();
     private RowExclusion exclusion = RowExclusion.NONE;
+    private @Nullable RowConverter rowConverter;
     private int rowCount;
     private int maxBlockRowCount;
     private int expectedRowCount;
@@ -111,7 +112,7 @@ public final class BatchBuilder {
         if (!next.tokenizerFactory().equals(source.tokenizerFactory())) {
             tokenizer = next.tokenizerFactory().createTokenizer(table, rejections);
             table.clear(tokenizer.getMapping().fieldCount());
-            Arrays.fill(writers, null);
+            discardWriters();
         }
         source = next;
         rejections.clear();
@@ -226,11 +227,16 @@ public final class BatchBuilder {
 
     private void startBatch() {
         batch.clear();
-        Arrays.fill(writers, null);
+        discardWriters();
         Arrays.fill(interners, null);
         internerCount = 0;
         expectedRowCount = 0;
         startRows();
+    }
+
+    private void discardWriters() {
+        Arrays.fill(writers, null);
+        rowConverter = null;
     }
 
     private void startRows() {
@@ -260,16 +266,11 @@ public final class BatchBuilder {
             }
         }
 
-        FieldWords fields = workspace.getFieldWords();
-        FieldBlock regularRows = table.selectRegularRows(source.buffer());
-        if (fields != null && regularRows != null) {
-            fields.startRegularBlock(regularRows);
-        }
-        for (int index = 0; index < writers.length; index++) {
+        BitSet convertedColumns = convertRows(mapping);
+        for (int index = convertedColumns.nextClearBit(0);
+                index < writers.length;
+                index = convertedColumns.nextClearBit(index + 1)) {
             convertColumn(index, mapping.fieldByColumn()[index]);
-        }
-        if (fields != null) {
-            fields.finishBlock();
         }
         for (FieldMapping.FlagField flag : mapping.deleteFlags()) {
             if (isPresent(flag.field()) && isApplied(flag.flag())) {
@@ -288,6 +289,34 @@ public final class BatchBuilder {
             onProgress.addLines(lastOffset, lastOffset, 0);
         }
         table.clear(mapping.fieldCount());
+    }
+
+    /// Returns the columns that are complete for the block.
+    private BitSet convertRows(FieldMapping mapping) {
+        RowTile tile = workspace.getRowTile();
+        FieldBlock rows = table.selectRegularRows(source.buffer(), rowCount);
+        if (tile == null || rows == null || rows.rowCount() < RowConverter.MIN_ROW_COUNT) {
+            return new BitSet();
+        }
+        if (rowConverter == null) {
+            rowConverter = new RowConverter(
+                    columns.size(), index -> getWriter(index, expectedRowCount).getConverter(), tile);
+        }
+        int[] boundByColumn = new int[columns.size()];
+        for (int index = 0; index < boundByColumn.length; index++) {
+            int field = mapping.fieldByColumn()[index];
+            boolean isPlain = isPresent(field)
+                    && !tokenizer.getMarkers().needsTranslation(batch.getVector(index) instanceof StringVector);
+            boundByColumn[index] =
+                    isPlain ? Math.max(table.getRegularBound(field), RowConverter.NO_BOUND) : RowConverter.NO_BOUND;
+        }
+        BitSet convertedColumns = rowConverter.convertBlock(rows, boundByColumn);
+        for (int index = convertedColumns.nextClearBit(0);
+                index < writers.length;
+                index = convertedColumns.nextClearBit(index + 1)) {
+            batch.getVector(index).clearNulls(rowCount, rowCount + rows.rowCount());
+        }
+        return convertedColumns;
     }
 
     private void convertColumn(int columnIndex, int field) {
@@ -373,7 +402,8 @@ public final class BatchBuilder {
                     interner.reset(strings.getDictionary(), expectedValueCount);
                     interners[index] = interner;
                 }
-                yield new StringConverter(strings, nullRule, interner, workspace.getStringKernel());
+                yield new StringConverter(
+                        strings, nullRule, interner, workspace.getStringKernel(), sink.acceptsPattern(index));
             }
             case Int128Vector decimals -> new WideDecimalConverter(decimals, separator);
             case LongVector longs ->

@@ -50,6 +50,10 @@ final class ColumnWriter {
         this.defaultWriter = new DefaultWriter(column, vector);
     }
 
+    FastConverter getConverter() {
+        return converter;
+    }
+
     void writeDefaults(int firstRow, int rowCount) {
         defaultWriter.fillRows(firstRow, firstRow + rowCount);
     }

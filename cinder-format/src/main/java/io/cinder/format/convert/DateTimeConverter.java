@@ -13,11 +13,13 @@ import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Converts `yyyy-MM-dd` to DATE, and `yyyy-MM-dd HH:mm:ss[.fraction][Z|+HH:mm]`, also with a `T`, to DATETIME.
 final class DateTimeConverter implements FastConverter {
-    private static final long INVALID = Long.MIN_VALUE;
+    static final long INVALID = Long.MIN_VALUE;
     static final int DATE_LENGTH = "yyyy-MM-dd".length();
     static final int DATETIME_LENGTH = "yyyy-MM-dd HH:mm:ss".length();
     private static final int OFFSET_LENGTH = "+HH:mm".length();
@@ -58,6 +60,28 @@ final class DateTimeConverter implements FastConverter {
             kernel = null;
         }
         return deferredCount;
+    }
+
+    @Override
+    public @Nullable RowColumn planColumn(FieldSample sample, RowTile tile) {
+        int fractionLength = hasTime ? Math.max(sample.maxLength() - DATETIME_LENGTH, 0) : 0;
+        if (kernel == null
+                || fractionLength == 1
+                || fractionLength > vector.getType().scale() + 1) {
+            return null;
+        }
+        int length = hasTime ? DATETIME_LENGTH + fractionLength : DATE_LENGTH;
+        String separator = sample.getCharacter(DATE_LENGTH, ' ') == 'T' ? "T" : " ";
+        List<LaneTemplate> templates = new ArrayList<>(4);
+        templates.add(new LaneTemplate("9999-19-", length, 0));
+        templates.add(new LaneTemplate(hasTime ? "39" + separator : "39", length - Long.BYTES, 0));
+        if (hasTime) {
+            templates.add(new LaneTemplate("29:s9:s9", length - DATE_LENGTH - 1, 0));
+        }
+        if (fractionLength > 0) {
+            templates.add(new LaneTemplate("." + "9".repeat(fractionLength - 1), fractionLength, 0));
+        }
+        return new DigitColumn.DateTimes(nullRule, templates, kernel, tile);
     }
 
     @Override
@@ -104,15 +128,19 @@ final class DateTimeConverter implements FastConverter {
         return lastEpochDay;
     }
 
-    /// Defers the first and the last year, where a UTC offset can move a value out of range.
     private static long parseEpochDay(byte[] buffer, int start) {
         int year = (int) Digits.parseDigits(buffer, start + 4, 4);
         int month = (int) Digits.parseDigits(buffer, start + 7, 2);
         int day = (int) Digits.parseDigits(buffer, start + 10, 2);
         byte separator = buffer[start + 4];
-        boolean valid = (separator == '-' || separator == '/')
-                && buffer[start + 7] == separator
-                && year > 0
+        return (separator == '-' || separator == '/') && buffer[start + 7] == separator
+                ? computeEpochDay(year, month, day)
+                : INVALID;
+    }
+
+    /// Defers the first and the last year, where a UTC offset can move a value out of range.
+    static long computeEpochDay(int year, int month, int day) {
+        boolean valid = year > 0
                 && year < ValueCaster.MAX_YEAR
                 && month >= 1
                 && month <= 12

@@ -69,6 +69,18 @@ final class DateTimeKernel {
         return fields.hasFailure(count) ? fields.deferFailures(block, nullRule) : 0;
     }
 
+    /// Returns the input of [#convertDateParts], in the form that [#splitDates] describes.
+    long[] getDateParts() {
+        return laterWords;
+    }
+
+    /// Writes epoch days, and returns whether it accepts all dates.
+    boolean convertDateParts(int count, long[] values, int firstValue) {
+        Arrays.fill(fields.failures, 0, count, 0);
+        computeEpochDays(count, values, firstValue);
+        return !fields.hasFailure(count);
+    }
+
     private static boolean hasOneDate(long[] heads, long[] tails, int count) {
         long differences = 0;
         for (int row = 0; row < count; row++) {

@@ -219,10 +219,15 @@ public final class FieldTable {
     /// Returns the first bound of all rows, if each row lists its bounds in the order of the text. Otherwise returns
     /// null.
     @Nullable
-    FieldBlock selectRegularRows(byte[] buffer) {
+    FieldBlock selectRegularRows(byte[] buffer, int firstRow) {
         return (indexed && quote == NO_QUOTE) || firstIndexByField != null
-                ? new FieldBlock(buffer, bounds, indexed ? 0 : firstMappedIndex, rowStride, rowCount, 0, NO_ROWS)
+                ? new FieldBlock(buffer, bounds, indexed ? 0 : firstMappedIndex, rowStride, rowCount, firstRow, NO_ROWS)
                 : null;
+    }
+
+    /// Returns the index of the bound before `field` within a row of [#selectRegularRows], or a negative number.
+    int getRegularBound(int field) {
+        return firstIndexByField == null ? field : firstIndexByField[field] - firstMappedIndex;
     }
 
     /// Returns one field of all rows. The result is valid until the next call.

@@ -1,6 +1,5 @@
 package io.cinder.format.convert;
 
-import io.cinder.core.batch.VectorSupport;
 import io.cinder.core.batch.Words;
 import io.cinder.format.scan.ByteMasks;
 import java.util.Arrays;
@@ -8,12 +7,11 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
-import org.jspecify.annotations.Nullable;
 
 /// The lengths and words of one block's fields, in arrays from which vector kernels load one field per lane. All
 /// kernels share one instance; not thread-safe.
 ///
-/// A field with a negative end gets a negative length and arbitrary words. A length above 127 may read as 127.
+/// A field with a negative end gets a negative length and arbitrary words.
 final class FieldWords {
     /// Kernels store whole vectors, so their target needs this many elements after its rows.
     static final int PADDING_ROW_COUNT = 32;
@@ -26,11 +24,8 @@ final class FieldWords {
     /// A kernel stores 0 for each field that it converted.
     final long[] failures = allocateArray();
 
-    private final @Nullable RowTransposer transposer = VectorSupport.HAS_BYTE_PERMUTATION ? new RowTransposer() : null;
-    private final long[] gatheredWords = allocateArray();
-
     /// The first or the last word of each field. A kernel keeps the bytes of a field of up to 8 bytes.
-    private long[] words = gatheredWords;
+    private final long[] words = allocateArray();
 
     private boolean hasTrailingWords;
 
@@ -38,40 +33,15 @@ final class FieldWords {
         return new long[FieldTable.MAX_ROW_COUNT];
     }
 
-    /// Precedes the kernels of a block whose rows all have their fields in one order.
-    ///
-    /// @param rows its `firstIndex` is that of the first bound of the first row
-    void startRegularBlock(FieldBlock rows) {
-        if (transposer != null) {
-            transposer.startBlock(rows);
-        }
-    }
-
-    void finishBlock() {
-        if (transposer != null) {
-            transposer.finishBlock();
-        }
-    }
-
     /// Fills [#lengths], and returns the first or the last word of each field.
     long[] loadFields(FieldBlock block, WordPosition position) {
         hasTrailingWords = position == WordPosition.LAST;
-        long[] extracted = transposer == null ? null : transposer.takeWords(block, position);
-        if (transposer != null && extracted != null && transposer.readLengths(block, lengths)) {
-            words = extracted;
-        } else {
-            words = gatheredWords;
-            gatherFields(block, position);
-        }
+        gatherFields(block, position);
         return words;
     }
 
-    /// Returns a further word of each field, in `scratch` or in another array that the caller may overwrite.
+    /// Returns a further word of each field, in `scratch`.
     long[] loadWords(FieldBlock block, WordPosition position, long[] scratch) {
-        long[] extracted = transposer == null ? null : transposer.takeWords(block, position);
-        if (extracted != null) {
-            return extracted;
-        }
         gatherWords(block, block.firstIndex() + position.boundIndex, position.distance, scratch);
         return scratch;
     }
@@ -124,7 +94,7 @@ final class FieldWords {
     }
 
     /// Visits the set or the clear bits, whichever are fewer. `VectorMask.intoArray` allocates if it is not inlined.
-    private static void setFlags(long mask, boolean[] flags, int offset, int count) {
+    static void setFlags(long mask, boolean[] flags, int offset, int count) {
         boolean isSparse = 2 * Long.bitCount(mask) <= count;
         if (!isSparse) {
             Arrays.fill(flags, offset, offset + count, true);
@@ -144,7 +114,7 @@ final class FieldWords {
             int bound = bounds[index];
             int length = bounds[index + 1] - bound - 1;
             lengths[row] = length;
-            gatheredWords[row] = Words.readWord(buffer, clampOffset(bound + (length & endMask) + distance));
+            words[row] = Words.readWord(buffer, clampOffset(bound + (length & endMask) + distance));
         }
     }
 
@@ -157,7 +127,7 @@ final class FieldWords {
         }
     }
 
-    private long matchFailures(int index) {
+    long matchFailures(int index) {
         long matches = 0;
         for (int lane = 0; lane < Long.SIZE; lane += LANE_COUNT) {
             matches |= LongVector.fromArray(SPECIES, failures, index + lane)

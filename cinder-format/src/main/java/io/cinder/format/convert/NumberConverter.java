@@ -5,6 +5,8 @@ import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TypeKind;
 import io.cinder.format.scan.ByteSearch;
 import io.cinder.format.value.ValueCaster;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Converts numbers without an exponent to an integer type or a DECIMAL of up to 18 digits.
@@ -50,6 +52,29 @@ final class NumberConverter implements FastConverter {
             }
         }
         return deferredCount;
+    }
+
+    @Override
+    public @Nullable RowColumn planColumn(FieldSample sample, RowTile tile) {
+        int minLength = scale == 0 ? 1 : scale + 2;
+        int length = Math.max(sample.maxLength(), minLength) <= Long.BYTES ? Long.BYTES : 2 * Long.BYTES;
+        if (Math.max(sample.maxLength(), minLength) > length) {
+            return null;
+        }
+        // All numbers with these digits are in range: a DECIMAL has only nines, and others lose one in the first digit.
+        String limit = Long.toString(maxIntegerPart);
+        int firstDigit = limit.charAt(0) - '0';
+        String maxima = "0".repeat(length)
+                + (vector.getType().kind() == TypeKind.DECIMAL ? firstDigit : firstDigit - 1)
+                + "9".repeat(limit.length() - 1)
+                + (scale == 0 ? "" : (char) separator + "9".repeat(scale));
+        List<LaneTemplate> templates = new ArrayList<>(2);
+        for (int distance = length; distance > 0; distance -= Long.BYTES) {
+            int start = maxima.length() - distance;
+            templates.add(
+                    new LaneTemplate(maxima.substring(start, start + Long.BYTES), distance, distance - minLength));
+        }
+        return new DigitColumn.Numbers(nullRule, templates, sample.hasSigns(), tile);
     }
 
     @Override

@@ -27,6 +27,8 @@ public final class StringInterner {
     static final long UNMATCHED_TAIL = -2;
     /// 128 KB of slots, which share the L2 cache with the other columns.
     private static final int MAX_SLOT_BITS = 16;
+    private static final int INITIAL_SLOT_BITS = 12;
+
     private static final int SAMPLE_ROW_COUNT = 1_024;
 
     /// No short string has this tail, because its top byte would be the length.
@@ -47,24 +49,41 @@ public final class StringInterner {
     /// Two words for each entry. Those of the empty slot match no string.
     private long[] keys = {0, Long.MIN_VALUE};
     private int hashShift;
+    private int maxSlotBits;
     private int rowCount;
     private @Nullable TinyStringTable tinyTable;
     private int tinyEntryCount;
     private boolean deduplicating;
 
-    /// Starts on an empty dictionary. The cost is proportional to `expectedRowCount`, so small batches stay cheap.
+    /// Starts on an empty dictionary. The hash table starts small, and grows as far as `expectedRowCount` may need.
     public void reset(StringDictionary emptyDictionary, int expectedRowCount) {
-        int slotBits = Math.min(Integer.SIZE - Integer.numberOfLeadingZeros(expectedRowCount) + 1, MAX_SLOT_BITS);
+        maxSlotBits = Math.min(Integer.SIZE - Integer.numberOfLeadingZeros(expectedRowCount) + 1, MAX_SLOT_BITS);
+        clearSlots(Math.min(maxSlotBits, INITIAL_SLOT_BITS));
+        dictionary = emptyDictionary;
+        deduplicating = true;
+        rowCount = 0;
+        tinyEntryCount = 0;
+    }
+
+    private void clearSlots(int slotBits) {
         if (slots.length < 1 << slotBits) {
             slots = new char[1 << slotBits];
         } else {
             Arrays.fill(slots, 0, 1 << slotBits, (char) 0);
         }
-        dictionary = emptyDictionary;
         hashShift = Long.SIZE - slotBits;
-        deduplicating = true;
-        rowCount = 0;
-        tinyEntryCount = 0;
+    }
+
+    private void enlargeSlots() {
+        char[] entries = Arrays.copyOf(slots, 1 << INITIAL_SLOT_BITS);
+        clearSlots(maxSlotBits);
+        for (char entry : entries) {
+            if (entry != 0) {
+                long head = keys[2 * entry];
+                long tail = keys[2 * entry + 1];
+                slots[tail == LONG_STRING_TAIL ? (int) (head >>> hashShift) : computeSlot(head, tail)] = entry;
+            }
+        }
     }
 
     /// Stops deduplicating if over 31 in 32 of the rows so far were distinct, and counts the rows that follow.
@@ -73,6 +92,10 @@ public final class StringInterner {
             deduplicating = false;
         }
         rowCount += nextRowCount;
+        // Two frequent strings in one slot would add an entry at each change between them.
+        if (Long.SIZE - hashShift < maxSlotBits && dictionary.getEntryCount() > TinyStringTable.MAX_ENTRY_COUNT) {
+            enlargeSlots();
+        }
     }
 
     int getHashShift() {

@@ -4,6 +4,7 @@ import io.cinder.core.batch.VectorSupport;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
 /// Looks up short fields in a [StringInterner], computing their keys and hashes with the Vector API. Holds only scratch
 /// arrays; not thread-safe.
@@ -19,6 +20,7 @@ final class StringKernel {
     /// Each field's slot, and then the difference between its key and the cached one.
     private final long[] lookups;
 
+    private final long[] tileHeads = FieldWords.allocateArray();
     private long[] heads = secondWords;
     private long[] tails = secondWords;
 
@@ -35,12 +37,61 @@ final class StringKernel {
         tails = fields.loadWords(block, WordPosition.SECOND, secondWords);
         TinyStringTable tinyTable = VectorSupport.HAS_BYTE_PERMUTATION ? interner.findTinyTable() : null;
         computeKeys(count, tinyTable == null ? interner.getHashShift() : 0);
-        if (tinyTable == null) {
-            interner.findKeys(heads, tails, lookups, count, codes, block.firstRow());
-        } else {
-            tinyTable.findKeys(heads, tails, lookups, count, codes, block.firstRow());
-        }
+        findCodes(tinyTable, block, interner, codes);
         return fields;
+    }
+
+    /// Like [#findFields] for the keys in a transposed [RowTile], from `keyIndex` on.
+    FieldWords findKeys(long[] tile, int keyIndex, FieldBlock block, StringInterner interner, int[] codes) {
+        TinyStringTable tinyTable = interner.findTinyTable();
+        heads = tileHeads;
+        tails = secondWords;
+        loadKeys(tile, keyIndex, block.rowCount(), tinyTable == null ? interner.getHashShift() : 0);
+        findCodes(tinyTable, block, interner, codes);
+        return fields;
+    }
+
+    /// Marks the NULLs among 64 of the last keys from `firstIndex` on.
+    long matchNullKeys(int firstIndex) {
+        long matches = 0;
+        for (int lane = 0; lane < Long.SIZE; lane += LANE_COUNT) {
+            LongVector tail = LongVector.fromArray(SPECIES, tails, firstIndex + lane);
+            matches |= LongVector.fromArray(SPECIES, heads, firstIndex + lane)
+                            .eq(StringInterner.NULL_MARKER_HEAD)
+                            .and(tail.eq(2L << StringInterner.LENGTH_SHIFT))
+                            .or(tail.eq((long) FieldTable.NULL_LENGTH << StringInterner.LENGTH_SHIFT))
+                            .toLong()
+                    << lane;
+        }
+        return matches;
+    }
+
+    private void findCodes(
+            @Nullable TinyStringTable tinyTable, FieldBlock block, StringInterner interner, int[] codes) {
+        if (tinyTable == null) {
+            interner.findKeys(heads, tails, lookups, block.rowCount(), codes, block.firstRow());
+        } else {
+            tinyTable.findKeys(heads, tails, lookups, block.rowCount(), codes, block.firstRow());
+        }
+    }
+
+    private void loadKeys(long[] tile, int keyIndex, int count, int hashShift) {
+        for (int index = 0; index < count; index += LANE_COUNT) {
+            LongVector head = LongVector.fromArray(SPECIES, tile, keyIndex + index * LANE_COUNT);
+            LongVector tail = LongVector.fromArray(SPECIES, tile, keyIndex + LANE_COUNT + index * LANE_COUNT);
+            head.intoArray(heads, index);
+            tail.blend(
+                            StringInterner.UNMATCHED_TAIL,
+                            tail.compare(
+                                    VectorOperators.GE,
+                                    (StringInterner.MAX_SHORT_BYTES + 1L) << StringInterner.LENGTH_SHIFT))
+                    .intoArray(tails, index);
+            tail.mul(StringInterner.TAIL_MULTIPLIER)
+                    .add(head)
+                    .mul(StringInterner.HASH_MULTIPLIER)
+                    .lanewise(VectorOperators.LSHR, hashShift)
+                    .intoArray(lookups, index);
+        }
     }
 
     /// Interns fields of the last [#findFields]; see [StringInterner#internKeys].

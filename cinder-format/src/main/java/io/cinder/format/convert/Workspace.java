@@ -15,6 +15,7 @@ public final class Workspace {
     private final @Nullable NumberKernel numberKernel = fields == null ? null : new NumberKernel(fields);
     private final @Nullable StringKernel stringKernel = fields == null ? null : new StringKernel(fields);
     private final @Nullable DateTimeKernel dateTimeKernel = fields == null ? null : new DateTimeKernel(fields);
+    private final @Nullable RowTile rowTile = VectorSupport.HAS_BYTE_PERMUTATION ? new RowTile() : null;
     private int[] deferredRows = new int[0];
     private int[] rowOffsets = new int[0];
 
@@ -23,10 +24,10 @@ public final class Workspace {
         return rowOffsets[rowIndex];
     }
 
-    /// Returns null unless vector kernels convert the fields.
+    /// Returns null unless a [RowConverter] applies.
     @Nullable
-    FieldWords getFieldWords() {
-        return VectorSupport.isPreferred() ? fields : null;
+    RowTile getRowTile() {
+        return VectorSupport.isPreferred() ? rowTile : null;
     }
 
     FieldTable getTable() {

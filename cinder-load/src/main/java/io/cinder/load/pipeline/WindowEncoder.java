@@ -4,11 +4,12 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.format.ChunkParser;
 import io.cinder.format.InputChunk;
 import io.cinder.format.ParseResult;
+import io.cinder.format.RowSink;
 import io.cinder.load.transform.RowMapping;
 
 /// Encodes one chunk whose text arrives as consecutive windows. Text, fields and vectors stay in the L2 cache, and only
 /// packed rows reach the memory. One task uses it, with its workspace.
-final class WindowEncoder {
+final class WindowEncoder implements RowSink {
     /// The vectors of this many values, 256 KiB, are packed at a time.
     private static final int BATCH_VALUE_COUNT = 32 << 10;
 
@@ -20,6 +21,8 @@ final class WindowEncoder {
     /// Beyond this, even the smallest batches exceed the cache, and most values are usually NULL.
     static final int MAX_COLUMN_COUNT = 512;
 
+    private final RowMapping mapping;
+    private final TaskWorkspace workspace;
     private final ChunkOutput output;
     private final ChunkParser.Windows windows;
     private ParseResult result = ParseResult.EMPTY;
@@ -27,14 +30,25 @@ final class WindowEncoder {
     /// @param mapping a projection
     /// @param expectedBytes the size of the chunk, approximately
     WindowEncoder(RowMapping mapping, ChunkOutput output, int expectedBytes, TaskWorkspace workspace) {
+        this.mapping = mapping;
+        this.workspace = workspace;
         this.output = output;
         ColumnBatch batch = workspace.getBatch(mapping.getInputPlan());
         int rowCount =
                 Math.clamp(BATCH_VALUE_COUNT / batch.getVectors().size(), MIN_BATCH_ROW_COUNT, MAX_BATCH_ROW_COUNT);
-        windows = workspace.parser.openWindows(batch, expectedBytes, rowCount, rows -> {
-            workspace.checkNotCancelled();
-            return output.appendBatch(mapping.projectRows(rows));
-        });
+        windows = workspace.parser.openWindows(batch, expectedBytes, rowCount, this);
+    }
+
+    @Override
+    public boolean addRows(ColumnBatch rows) {
+        workspace.checkNotCancelled();
+        return output.appendBatch(mapping.projectRows(rows));
+    }
+
+    /// The hash of a string needs its bytes.
+    @Override
+    public boolean acceptsPattern(int columnIndex) {
+        return !mapping.isHashColumn(columnIndex);
     }
 
     void addWindow(InputChunk window) {

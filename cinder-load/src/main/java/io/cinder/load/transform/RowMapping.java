@@ -121,6 +121,16 @@ public final class RowMapping {
         return transformPlan.isProjection() && partitionKeys.isEmpty();
     }
 
+    /// Returns whether the table is distributed by a parsed column. Requires [#isProjection].
+    public boolean isHashColumn(int parsedIndex) {
+        for (int columnId : schema.hashColumnIds()) {
+            if (transformPlan.outputIndexes().get(schema.getColumnIndex(columnId)) == parsedIndex) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /// Returns the columns of the table among `parsedRows`. Requires [#isProjection].
     public ColumnBatch projectRows(ColumnBatch parsedRows) {
         return new ColumnBatch(

@@ -25,11 +25,14 @@ final class ChunkWriter {
         int valueCount = cursor.selectRange(from, to, nullBits);
         StringDictionary dictionary = sorted.getDictionary(columnIndex);
         StringRanks ranks = sorted.stringRanks().get(columnIndex);
+        boolean usesAllEntries = ranks.areAllCodesUsed() && to - from == sorted.getRowCount();
         int entryCount = 0;
         if (dictionary != null && valueCount > 0) {
             chunkCodes = ScratchArrays.ensureLength(chunkCodes, valueCount + PackingKernels.PADDING_COUNT);
             cursor.readRanks(valueCount, chunkCodes);
-            entryCount = usedCodes.renumberCodes(chunkCodes, 0, valueCount, ranks.getRankCount());
+            entryCount = usesAllEntries
+                    ? ranks.getRankCount()
+                    : usedCodes.renumberCodes(chunkCodes, 0, valueCount, ranks.getRankCount());
         }
         int writtenCount = 0;
         for (int start = from; start < to; start += Segment.BLOCK_ROW_COUNT) {
@@ -43,7 +46,11 @@ final class ChunkWriter {
         }
         int stringBytes = dictionary == null
                 ? 0
-                : writeDictionary(dictionary, ranks, entryCount) + Integer.BYTES * Segment.getBlockSize(from, to);
+                : writeDictionary(
+                                dictionary,
+                                usesAllEntries ? ranks.getCodesByRank() : listUsedCodes(ranks, entryCount),
+                                entryCount)
+                        + Integer.BYTES * Segment.getBlockSize(from, to);
         output.writeChecksum(startPosition);
         return stringBytes;
     }
@@ -65,12 +72,16 @@ final class ChunkWriter {
         return rowCount - nullCount;
     }
 
-    /// Returns the size of the decoded dictionary.
-    private int writeDictionary(StringDictionary dictionary, StringRanks ranks, int entryCount) {
+    private int[] listUsedCodes(StringRanks ranks, int entryCount) {
         int[] codes = usedCodes.getOriginalCodes();
         for (int index = 0; index < entryCount; index++) {
             codes[index] = ranks.getCodesByRank()[codes[index]];
         }
+        return codes;
+    }
+
+    /// Returns the size of the decoded dictionary.
+    private int writeDictionary(StringDictionary dictionary, int[] codes, int entryCount) {
         return Integer.BYTES * entryCount + dictionaryCodec.writeEntries(dictionary, codes, entryCount, output);
     }
 }

@@ -1,6 +1,7 @@
 package io.cinder.storage.segment;
 
 import com.google.common.math.IntMath;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.TableSchema;
@@ -13,32 +14,54 @@ final class HashIndexWriter {
     /// The word that adjacent pages repeat then adds 3%.
     private static final int WORDS_PER_PAGE_AND_ROW_GROUP = 32;
 
+    private long[] runHashes = new long[0];
+    private int[] runStarts = new int[0];
+    private int runCount;
+
+    /// Whether `hashesByRow` covers all rows, and not only the last batch.
+    private boolean hasRowHashes;
+
     private long[] hashesByRow = new long[0];
     private long[] rowGroupHashes = new long[0];
     private long[] seenPrefixes = new long[0];
 
-    /// Hashes `batch` as the rows from `firstRow` on.
+    /// Hashes `batch` as the rows from `firstRow` on. The rows of one key are often adjacent, so it keeps runs.
     void hashRows(TableSchema schema, ColumnBatch batch, int firstRow) {
         int count = batch.getRowCount();
-        hashesByRow = Longs.ensureCapacity(hashesByRow, firstRow + count, (firstRow + count) / 2);
-        if (firstRow == 0) {
-            BucketFunction.computeHashes(schema, batch, hashesByRow);
-        } else {
-            rowGroupHashes = ScratchArrays.ensureLength(rowGroupHashes, count);
-            BucketFunction.computeHashes(schema, batch, rowGroupHashes);
-            System.arraycopy(rowGroupHashes, 0, hashesByRow, firstRow, count);
+        runCount = firstRow == 0 ? 0 : runCount;
+        hasRowHashes = firstRow == 0;
+        hashesByRow = ScratchArrays.ensureLength(hashesByRow, count);
+        BucketFunction.computeHashes(schema, batch, hashesByRow);
+        runHashes = Longs.ensureCapacity(runHashes, runCount + count, runCount / 2);
+        runStarts = Ints.ensureCapacity(runStarts, runCount + count, runCount / 2);
+        runCount = appendRuns(hashesByRow, count, firstRow, runHashes, runStarts, runCount);
+    }
+
+    private static int appendRuns(
+            long[] hashes, int count, int firstRow, long[] runHashes, int[] runStarts, int runCount) {
+        int end = runCount;
+        long previous = ~hashes[0];
+        for (int row = 0; row < count; row++) {
+            long difference = hashes[row] ^ previous;
+            previous = hashes[row];
+            runHashes[end] = previous;
+            runStarts[end] = firstRow + row;
+            end += (int) ((difference | -difference) >>> 63);
         }
+        return end;
     }
 
     /// Returns the filter of a row group of the hashed rows.
     long[] createFilter(int bucketCount, SortedRows sorted, RowGroup rowGroup) {
-        int hashCount = collectHashes(sorted, rowGroup);
-        int keyCount = estimateKeyCount(hashCount, rowGroup.to() - rowGroup.from());
+        boolean hasAllRows = rowGroup.to() - rowGroup.from() == sorted.getRowCount();
+        long[] hashes = hasAllRows ? runHashes : gatherHashes(sorted, rowGroup);
+        int hashCount = hasAllRows ? runCount : rowGroup.to() - rowGroup.from();
+        int keyCount = estimateKeyCount(hashes, hashCount, rowGroup.to() - rowGroup.from());
         // Each two bits about halve the false positives, so a lookup reads about 1 / bucketCount of the rows.
         int bitsPerKey = 2 * IntMath.log2(bucketCount, RoundingMode.CEILING);
         long[] filter = new long[Math.ceilDiv(keyCount * bitsPerKey, Long.SIZE)];
         for (int index = 0; index < hashCount; index++) {
-            long hash = rowGroupHashes[index];
+            long hash = hashes[index];
             filter[BucketFunction.scaleHash(hash, filter.length)] |= HashKeyIndex.selectBits(hash);
         }
         return filter;
@@ -64,35 +87,35 @@ final class HashIndexWriter {
         return index;
     }
 
-    /// Fills `rowGroupHashes` with at least one copy of each hash, and returns their count.
-    private int collectHashes(SortedRows sorted, RowGroup rowGroup) {
+    private long[] gatherHashes(SortedRows sorted, RowGroup rowGroup) {
+        if (!hasRowHashes) {
+            hasRowHashes = true;
+            hashesByRow = ScratchArrays.ensureLength(hashesByRow, sorted.getRowCount());
+            expandRuns(sorted.getRowCount());
+        }
         int rowCount = rowGroup.to() - rowGroup.from();
         rowGroupHashes = ScratchArrays.ensureLength(rowGroupHashes, rowCount);
-        if (rowCount < sorted.getRowCount()) {
-            for (int index = 0; index < rowCount; index++) {
-                rowGroupHashes[index] = hashesByRow[sorted.rowOrder()[rowGroup.from() + index]];
-            }
-            return rowCount;
+        PackingKernels.gatherWords(hashesByRow, sorted.rowOrder(), rowGroup.from(), rowCount, rowGroupHashes);
+        return rowGroupHashes;
+    }
+
+    /// A loop per run would mispredict its end.
+    private void expandRuns(int rowCount) {
+        int run = 0;
+        for (int row = 0; row < rowCount; row++) {
+            int next = Math.min(run + 1, runCount - 1);
+            run = runStarts[next] == row ? next : run;
+            hashesByRow[row] = runHashes[run];
         }
-        // In input order, the rows of one key are often adjacent.
-        rowGroupHashes[0] = hashesByRow[0];
-        int count = 1;
-        for (int row = 1; row < rowCount; row++) {
-            long hash = hashesByRow[row];
-            long difference = hash ^ hashesByRow[row - 1];
-            rowGroupHashes[count] = hash;
-            count += (int) ((difference | -difference) >>> 63);
-        }
-        return count;
     }
 
     /// Linear counting: the share of unset bits in a bitmap of hash prefixes gives the number of distinct hashes.
-    private int estimateKeyCount(int hashCount, int rowCount) {
+    private int estimateKeyCount(long[] hashes, int hashCount, int rowCount) {
         int wordCount = Math.ceilDiv(2 * rowCount, Long.SIZE);
         int bitCount = wordCount * Long.SIZE;
         seenPrefixes = ScratchArrays.ensureLength(seenPrefixes, wordCount);
         for (int index = 0; index < hashCount; index++) {
-            int bit = BucketFunction.scaleHash(rowGroupHashes[index], bitCount);
+            int bit = BucketFunction.scaleHash(hashes[index], bitCount);
             seenPrefixes[bit >>> 6] |= 1L << bit;
         }
         int setCount = 0;

@@ -106,7 +106,10 @@ final class PackedRows {
                         "A column of type=%s has another dictionary than in the earlier batches",
                         column.type);
                 var range = new ValueRange(0, Math.max(strings.getDictionary().getEntryCount() - 1, 0));
-                if (hasNulls) {
+                if (strings.getDictionary().getPattern() != null) {
+                    PackingKernels.widenCodes(strings.getCodes(), rowCount, values);
+                    appendWords(column.values, values, vector, rowCount);
+                } else if (hasNulls) {
                     PackingKernels.widenCodes(strings.getCodes(), rowCount, values);
                     PackingKernels.replaceFlagged(values, flags, rowCount, 0, values);
                     words.addValues(column.values, values, range);

@@ -2,7 +2,6 @@ package io.cinder.storage.segment;
 
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
-import java.util.Arrays;
 
 /// Maps the codes of a dictionary to integers that sort like its strings. Reused from batch to batch; not thread-safe.
 final class StringRanks {
@@ -15,6 +14,7 @@ final class StringRanks {
     private int rankCount;
     private boolean hasRowRanks;
     private boolean areCodesRanks;
+    private boolean areAllCodesUsed;
 
     void rankEntries(StringDictionary dictionary, DictionarySorter sorter) {
         codesByRank = ScratchArrays.ensureLength(codesByRank, dictionary.getEntryCount());
@@ -22,6 +22,7 @@ final class StringRanks {
         rankCount = sorter.sortEntries(dictionary, codesByRank, ranksByCode);
         hasRowRanks = false;
         areCodesRanks = false;
+        areAllCodesUsed = false;
     }
 
     /// Ranks a dictionary whose entries are distinct and ascending.
@@ -29,12 +30,25 @@ final class StringRanks {
         if (!areCodesRanks || entryCount != rankCount) {
             codesByRank = ScratchArrays.ensureLength(codesByRank, entryCount);
             ranksByCode = ScratchArrays.ensureLength(ranksByCode, entryCount);
-            Arrays.setAll(codesByRank, code -> code);
-            Arrays.setAll(ranksByCode, code -> code);
+            for (int code = 0; code < entryCount; code++) {
+                codesByRank[code] = code;
+                ranksByCode[code] = code;
+            }
         }
         rankCount = entryCount;
         hasRowRanks = false;
         areCodesRanks = true;
+        areAllCodesUsed = false;
+    }
+
+    /// Like [#useCodesAsRanks], if each entry has a row.
+    void useAllCodesAsRanks(int entryCount) {
+        useCodesAsRanks(entryCount);
+        areAllCodesUsed = true;
+    }
+
+    boolean areAllCodesUsed() {
+        return areAllCodesUsed;
     }
 
     /// Lets [#rankRows] take another vector with the same dictionary.
@@ -67,7 +81,9 @@ final class StringRanks {
     /// Stores the ranks of the codes in `field` of `count` words from `start` on.
     void readRanks(long[] words, int start, int count, PackedField field, int[] target) {
         PackingKernels.extractOffsets(words, start, count, field, target);
-        PackingKernels.translateCodes(target, count, ranksByCode, (int) field.getMax() + 1);
+        if (!areCodesRanks) {
+            PackingKernels.translateCodes(target, count, ranksByCode, (int) field.getMax() + 1);
+        }
     }
 
     private void computeRowRanks(StringVector vector, int rowCount) {

@@ -110,7 +110,8 @@ final class WordColumns {
         return word.rows;
     }
 
-    private void extendRange(PackedField field, ValueRange range) {
+    /// Moves the field if it lacks the bits for `range`.
+    void extendRange(PackedField field, ValueRange range) {
         if (field.isEmpty()) {
             field.setFirstValue(range.min());
         }
