@@ -2,6 +2,7 @@ package io.cinder.coordinator.correction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.cinder.coordinator.catalog.ClusterSnapshotReader;
@@ -20,6 +21,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
 import io.cinder.protocol.correction.DeleteRows;
 import io.cinder.protocol.correction.ReadDeletes;
 import io.cinder.protocol.membership.Feature;
@@ -55,7 +57,29 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
 
     /// The components that count toward the size limits. They never change: a replayed log must get the same refusals.
     private record Measured(
-            TransactionSet transactions, @Nullable RowPredicate predicate) {}
+            TransactionSet transactions, @Nullable MeasuredPredicate predicate) {}
+
+    private record MeasuredPredicate(List<MeasuredColumn> columns, byte[] expression) {
+        static MeasuredPredicate of(RowPredicate predicate) {
+            return new MeasuredPredicate(
+                    Lists.transform(
+                            predicate.columns(),
+                            column -> new MeasuredColumn(
+                                    column.id(),
+                                    column.name(),
+                                    column.type(),
+                                    column.nullable(),
+                                    column.defaultValue())),
+                    predicate.expression());
+        }
+    }
+
+    private record MeasuredColumn(
+            int id,
+            String name,
+            DataType type,
+            boolean nullable,
+            @Nullable String defaultValue) {}
 
     private static final RecordCodec<Measured> CODEC = RecordCodec.of(Measured.class);
 
@@ -202,7 +226,10 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
     }
 
     static long measureBytes(RowRemoval removal) {
-        return CODEC.encode(new Measured(removal.transactions(), removal.predicate())).length;
+        RowPredicate predicate = removal.predicate();
+        return CODEC.encode(new Measured(
+                        removal.transactions(), predicate == null ? null : MeasuredPredicate.of(predicate)))
+                .length;
     }
 
     private static void checkLimit(TableState table, String name, long value, long limit) {

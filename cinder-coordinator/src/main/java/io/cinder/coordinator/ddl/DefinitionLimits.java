@@ -6,6 +6,7 @@ import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.SizeLimit;
 import io.cinder.core.schema.TableComments;
+import io.cinder.core.schema.TypeKind;
 import io.cinder.protocol.backup.SubmitRestore;
 import io.cinder.protocol.ddl.AlterColumns;
 import io.cinder.protocol.ddl.CreateTable;
@@ -73,7 +74,13 @@ record DefinitionLimits(CatalogState catalog) {
                                     add.column().name(), add.column().defaultValue())
                             + computeCommentBytes(add.comment());
                 }
-                case AlterColumns.Widen widen -> addedBytes += computeCommentBytes(widen.comment());
+                case AlterColumns.Widen widen ->
+                    addedBytes += computeCommentBytes(widen.comment())
+                            + (widen.column().type().kind() == TypeKind.DECIMAL
+                                    ? TableDefinition.computeItemBytes(
+                                            widen.column().name(),
+                                            widen.column().defaultValue())
+                                    : 0);
                 case AlterColumns.Rename rename ->
                     addedBytes += TableDefinition.computeItemBytes(rename.newName(), null);
                 case AlterColumns.Drop _ -> addedColumnCount--;

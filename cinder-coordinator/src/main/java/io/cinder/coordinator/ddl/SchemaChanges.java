@@ -16,6 +16,7 @@ import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.SchemaEditor;
 import io.cinder.core.schema.TableComments;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.core.schema.Values;
 import io.cinder.protocol.ddl.AlterColumns;
 import io.cinder.protocol.ddl.SetBucketCount;
 import io.cinder.protocol.ddl.SetTableProperties;
@@ -24,6 +25,7 @@ import io.cinder.protocol.metadata.ColumnOrder;
 import io.cinder.protocol.metadata.MaterializedView;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.publish.PublishEvent;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -116,7 +118,7 @@ public final class SchemaChanges {
                 case AlterColumns.Drop drop -> {
                     Column column = getColumn(editor, drop.columnName());
                     removals.checkColumnDroppable(table.getId(), column);
-                    checkNotKey(current.schema(), column.id(), drop.columnName());
+                    checkNotKey(current.schema(), column, "drop");
                     properties.remove(TableComments.getColumnKey(column.id()));
                     editor.dropColumn(column.id());
                 }
@@ -165,24 +167,35 @@ public final class SchemaChanges {
             throw new CinderException(
                     ErrorCode.ALREADY_EXISTS, "Column '%s' already exists".formatted(rename.newName()));
         }
-        editor.replaceColumn(
-                new Column(current.id(), rename.newName(), current.type(), current.nullable(), current.defaultValue()));
+        editor.replaceColumn(new Column(
+                current.id(),
+                rename.newName(),
+                current.type(),
+                current.nullable(),
+                current.defaultValue(),
+                current.predecessor()));
     }
 
-    /// Segments store no types, so they stay valid if the new type gives their values the same meaning.
+    /// Segments store no types, so they stay valid if the new type gives their values the same meaning. Otherwise the
+    /// column gets a new ID, and so a reader with the earlier schema fails rather than misread converted values.
     private void widenColumn(
             TableState table, SchemaEditor editor, AlterColumns.Widen widen, Map<String, String> properties) {
         Column stated = widen.column();
         Column current = getColumn(editor, stated.name());
-        if (!stated.type().includesStoredValues(current.type())) {
+        boolean convertsValues = !stated.type().includesStoredValues(current.type());
+        if (convertsValues && !stated.type().includesNumbers(current.type())) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
-                    "Cannot change column '%s' from %s to %s: only the length of a string, the size of an integer, the scale of a DATETIME and the precision of a DECIMAL can increase, the last within 18 digits or from 19 on"
+                    "Cannot change column '%s' from %s to %s: the new type must be a string, integer, DECIMAL or DATETIME that holds all values of the old one"
                             .formatted(current.name(), current.type(), stated.type()));
         }
         boolean isNullable = widen.hasAttributes() ? stated.nullable() : current.nullable();
+        String defaultValue = convertsValues && current.defaultValue() != null
+                ? Values.formatValue(new BigDecimal(current.defaultValue())
+                        .setScale(stated.type().scale()))
+                : current.defaultValue();
         if ((current.nullable() && !isNullable)
-                || (widen.hasAttributes() && !Objects.equals(current.defaultValue(), stated.defaultValue()))) {
+                || (widen.hasAttributes() && !Objects.equals(defaultValue, stated.defaultValue()))) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
                     "Cannot make column '%s' NOT NULL or change its DEFAULT: repeat the DEFAULT, or omit it and the nullability"
@@ -198,8 +211,15 @@ public final class SchemaChanges {
         if (widen.comment() != null) {
             properties.put(TableComments.getColumnKey(current.id()), widen.comment());
         }
-        editor.replaceColumn(
-                new Column(current.id(), current.name(), stated.type(), isNullable, current.defaultValue()));
+        var widened = new Column(
+                current.id(), current.name(), stated.type(), isNullable, defaultValue, current.predecessor());
+        if (!convertsValues) {
+            editor.replaceColumn(widened);
+            return;
+        }
+        checkNotKey(table.getDescriptor().getSchema(), current, "convert the stored values of");
+        String comment = properties.remove(TableComments.getColumnKey(current.id()));
+        properties.compute(TableComments.getColumnKey(editor.succeedColumn(widened)), (_, _) -> comment);
     }
 
     private static Column getColumn(SchemaEditor editor, String name) {
@@ -208,20 +228,23 @@ public final class SchemaChanges {
                         () -> new CinderException(ErrorCode.INVALID_ARGUMENT, "Unknown column '%s'".formatted(name)));
     }
 
-    private static void checkNotKey(TableSchema schema, int columnId, String name) {
+    private static void checkNotKey(TableSchema schema, Column column, String action) {
+        int columnId = column.id();
         Partitioning partitioning = schema.partitioning();
         if (schema.sortColumnIds().contains(columnId)
                 || schema.hashColumnIds().contains(columnId)
                 || (partitioning != null && partitioning.columnId() == columnId)) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
-                    "Cannot drop column '%s': the table is sorted, distributed or partitioned by it".formatted(name));
+                    "Cannot %s column '%s': the table is sorted, distributed or partitioned by it"
+                            .formatted(action, column.name()));
         }
         if (schema.findSequenceColumn()
                 .filter(sequence -> sequence.id() == columnId)
                 .isPresent()) {
             throw new CinderException(
-                    ErrorCode.UNSUPPORTED, "Cannot drop column '%s': it is the sequence column".formatted(name));
+                    ErrorCode.UNSUPPORTED,
+                    "Cannot %s column '%s': it is the sequence column".formatted(action, column.name()));
         }
     }
 }

@@ -73,6 +73,19 @@ public record DataType(TypeKind kind, int precision, int scale) {
         };
     }
 
+    /// Returns whether this is a DECIMAL that holds every value of the integer or decimal type `other`.
+    public boolean includesNumbers(DataType other) {
+        int integerDigitCount = switch (other.kind) {
+            case TINYINT -> 3;
+            case SMALLINT -> 5;
+            case INT -> 10;
+            case BIGINT -> 19;
+            case DECIMAL -> other.precision - other.scale;
+            default -> Integer.MAX_VALUE;
+        };
+        return kind == TypeKind.DECIMAL && scale >= other.scale && precision - scale >= integerDigitCount;
+    }
+
     /// Returns the type as SQL.
     @Override
     public String toString() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +14,12 @@ import java.util.Optional;
 /// version. It is for one thread.
 public final class SchemaEditor {
     private final TableSchema initial;
-    private final Map<Integer, Column> columnsById = new LinkedHashMap<>();
-    private final ListMultimap<String, Integer> idsByName = MultimapBuilder.treeKeys(String.CASE_INSENSITIVE_ORDER)
+
+    /// A slot is the ID with which a column entered this editor. It keeps the column's index when the ID changes.
+    private final Map<Integer, Column> columnsBySlot = new LinkedHashMap<>();
+
+    private final Map<Integer, Integer> slotsByLaterId = new HashMap<>();
+    private final ListMultimap<String, Integer> slotsByName = MultimapBuilder.treeKeys(String.CASE_INSENSITIVE_ORDER)
             .arrayListValues(1)
             .build();
     private int version;
@@ -27,16 +32,16 @@ public final class SchemaEditor {
 
     /// See [TableSchema#findColumn].
     public Optional<Column> findColumn(String name) {
-        return idsByName.get(name).stream()
+        return slotsByName.get(name).stream()
                 .filter(id ->
                         !initial.isKeyTable() || !initial.getReplaceColumns().isHidden(id))
                 .findFirst()
-                .map(columnsById::get);
+                .map(columnsBySlot::get);
     }
 
     /// Appends `column` under the [next ID][TableSchema#getNextColumnId], which it returns.
     public int addColumn(Column column) {
-        int columnId = TableSchema.computeNextColumnId(columnsById.size(), version);
+        int columnId = TableSchema.computeNextColumnId(columnsBySlot.size(), version);
         appendColumn(new Column(columnId, column.name(), column.type(), column.nullable(), column.defaultValue()));
         version++;
         return columnId;
@@ -44,16 +49,34 @@ public final class SchemaEditor {
 
     /// Replaces the column that has the ID of `replacement`.
     public void replaceColumn(Column replacement) {
-        Column replaced = requireNonNull(columnsById.replace(replacement.id(), replacement));
-        idsByName.remove(replaced.name(), replaced.id());
-        idsByName.put(replacement.name(), replacement.id());
+        int slot = getSlot(replacement.id());
+        Column replaced = requireNonNull(columnsBySlot.replace(slot, replacement));
+        slotsByName.remove(replaced.name(), slot);
+        slotsByName.put(replacement.name(), slot);
         version++;
     }
 
+    /// Like [#replaceColumn], but `replacement` gets the next ID, which it returns, and the replaced column becomes its
+    /// [predecessor][Column#predecessor].
+    public int succeedColumn(Column replacement) {
+        int slot = getSlot(replacement.id());
+        int columnId = TableSchema.computeNextColumnId(columnsBySlot.size(), version);
+        slotsByLaterId.put(columnId, slot);
+        replaceColumn(new Column(
+                columnId,
+                replacement.name(),
+                replacement.type(),
+                replacement.nullable(),
+                replacement.defaultValue(),
+                columnsBySlot.get(slot)));
+        return columnId;
+    }
+
     public void dropColumn(int columnId) {
-        Column dropped = columnsById.remove(columnId);
+        int slot = getSlot(columnId);
+        Column dropped = columnsBySlot.remove(slot);
         if (dropped != null) {
-            idsByName.remove(dropped.name(), columnId);
+            slotsByName.remove(dropped.name(), slot);
         }
         version++;
     }
@@ -61,7 +84,7 @@ public final class SchemaEditor {
     public TableSchema buildSchema() {
         return new TableSchema(
                 version,
-                List.copyOf(columnsById.values()),
+                List.copyOf(columnsBySlot.values()),
                 initial.sortColumnIds(),
                 initial.hashColumnIds(),
                 initial.bucketCount(),
@@ -70,8 +93,12 @@ public final class SchemaEditor {
                 initial.mergeRule());
     }
 
+    private int getSlot(int columnId) {
+        return slotsByLaterId.getOrDefault(columnId, columnId);
+    }
+
     private void appendColumn(Column column) {
-        columnsById.put(column.id(), column);
-        idsByName.put(column.name(), column.id());
+        columnsBySlot.put(column.id(), column);
+        slotsByName.put(column.name(), column.id());
     }
 }

@@ -19,9 +19,9 @@ class FlinkCdcTest {
 
             scenario.executeOnSource(
                     "ALTER TABLE orders MODIFY COLUMN units BIGINT NULL",
-                    "ALTER TABLE orders MODIFY COLUMN total DECIMAL(18,2)",
+                    "ALTER TABLE orders MODIFY COLUMN total DECIMAL(24,4)",
                     "ALTER TABLE orders RENAME COLUMN note TO remark",
-                    "INSERT INTO orders (order_id, units, status, total, remark) VALUES (-2, 5000000000, 'new', 1234567890123.45, 'wide'), (-3, NULL, 'new', 0, '')");
+                    "INSERT INTO orders (order_id, units, status, total, remark) VALUES (-2, 5000000000, 'new', 12345678901234567890.1234, 'wide'), (-3, NULL, 'new', 0, '')");
             scenario.assertMirrored();
             scenario.changeRowsDuringFaults();
         }

@@ -15,7 +15,8 @@ public enum Feature {
     /// Snapshots with only the changed tables of the catalog, and only the changed tablets of a partition.
     CATALOG_DELTAS(FeatureLevel.LEVEL_4, "An incremental catalog"),
 
-    /// `AlterColumns.Rename`, and an `AlterColumns.Widen` that drops `NOT NULL` or changes another type than a string.
+    /// `AlterColumns.Rename`, and an `AlterColumns.Widen` that drops `NOT NULL` or changes another type than a string,
+    /// with `Column.predecessor`.
     COLUMN_CHANGES(FeatureLevel.LEVEL_4, "This column change"),
 
     /// `RowRemoval.storedDeletes`, `ReadDeletes`, and the higher limits of a table's deletes.

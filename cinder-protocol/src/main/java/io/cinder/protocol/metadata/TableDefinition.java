@@ -3,6 +3,7 @@ package io.cinder.protocol.metadata;
 import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.ddl.StagingTable;
 import io.cinder.protocol.membership.FeatureLevel;
@@ -12,8 +13,10 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// What `CREATE TABLE` states.
@@ -98,6 +101,7 @@ public record TableDefinition(String name, TableSchema schema, int replicaCount,
     public long computeSizeBytes() {
         return computeItemBytes(name, null)
                 + schema.columns().stream()
+                        .flatMap(column -> Stream.iterate(column, Objects::nonNull, Column::predecessor))
                         .mapToLong(column -> computeItemBytes(column.name(), column.defaultValue()))
                         .sum()
                 + computePropertyBytes(properties);

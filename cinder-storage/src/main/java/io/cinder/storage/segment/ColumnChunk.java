@@ -68,6 +68,15 @@ public final class ColumnChunk {
         return blocks;
     }
 
+    /// Returns the same numbers in `newType`, which [includes][DataType#includesNumbers] those of `type`.
+    ColumnChunk widenDecimals(DataType type, DataType newType) {
+        var widener = new DecimalWidener(type, newType);
+        for (Block block : blocks) {
+            widener.addBlock(block, bytes);
+        }
+        return parse(widener.openBlocks(), newType, rowCount);
+    }
+
     public int getBlockCount() {
         return blocks.length;
     }

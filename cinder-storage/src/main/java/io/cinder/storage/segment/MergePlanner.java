@@ -83,6 +83,7 @@ public final class MergePlanner {
         for (Column column : columns) {
             if (column.id() >= segment.getNextColumnId()) {
                 sizeBytes += CHUNK_OVERHEAD_BYTES
+                        + DecimalWidener.estimateSizeBytes(column, rowCount)
                         + (long) BLOCK_OVERHEAD_BYTES * Math.ceilDiv(rowCount, Segment.BLOCK_ROW_COUNT);
                 if (column.type().getPhysicalType() == PhysicalType.STRING) {
                     sizeBytes += (long) Integer.BYTES * Segment.getBlockSize(0, rowCount)

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// An open segment: rows in sort key order, column by column. Immutable and thread-safe.
@@ -199,7 +200,9 @@ public final class Segment {
     /// Returns the bytes that [#readChunk] reads.
     public int getChunkSizeBytes(int rowGroupIndex, Column column) {
         int columnIndex = footer.findColumnIndex(column.id());
-        return columnIndex < 0 ? 0 : getChunkLength(rowGroupIndex, columnIndex);
+        return columnIndex < 0
+                ? DecimalWidener.estimateSizeBytes(column, getRowCount(rowGroupIndex))
+                : getChunkLength(rowGroupIndex, columnIndex);
     }
 
     /// Returns whether the segment stores the values of a column that `schema` has dropped.
@@ -207,7 +210,9 @@ public final class Segment {
         return Arrays.stream(footer.columnIds())
                 .anyMatch(id -> id >= 0
                         && id < schema.getNextColumnId()
-                        && schema.columns().stream().noneMatch(column -> column.id() == id));
+                        && schema.columns().stream()
+                                .flatMap(column -> Stream.ofNullable(column.findEarlierForm(footer.nextColumnId())))
+                                .noneMatch(column -> column.id() == id));
     }
 
     /// Reads one column of a row group. A column that was added after the segment was written has its default value.
@@ -288,8 +293,12 @@ public final class Segment {
             // The reader's schema precedes the drop, so the default would replace values that its snapshot had.
             throw new CinderException(
                     ErrorCode.VERSION_NOT_AVAILABLE,
-                    "Cannot read column '%s': it has been dropped, and compaction has removed its values"
+                    "Cannot read column '%s': it has been dropped or has another type, and compaction has removed its values"
                             .formatted(column.name()));
+        }
+        Column earlier = column.findEarlierForm(footer.nextColumnId());
+        if (earlier != null) {
+            return readChunk(rowGroupIndex, earlier).widenDecimals(earlier.type(), column.type());
         }
         String defaultValue = column.defaultValue();
         return ColumnChunk.ofConstant(

@@ -51,7 +51,8 @@ import java.util.zip.CRC32C;
 /// - Strings: dictionary codes, which compare like their strings.
 ///
 /// Adding or dropping a column rewrites no segment. An absent column with an ID from `nextColumnId` on was added
-/// later, and reads as its default. One with a lower ID was dropped, and reading it fails.
+/// later, and reads as its default. One with a lower ID was dropped, and reading it fails. A column
+/// with a `predecessor` reads the values of that.
 ///
 /// `minSnapshot` is positive once a purge has erased rows. It is `epoch * 2^48 + logIndex` of the first snapshot that
 /// may read the segment, and a merge keeps the maximum. Such a segment may have versions without rows, or no row

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Merges sorted segments into one. Holds scratch memory; one thread at a time may use it.
@@ -209,7 +210,7 @@ public final class SegmentMerger {
             return schema;
         }
         List<Column> columns = schema.columns().stream()
-                .filter(column -> column.id() < nextColumnId)
+                .flatMap(column -> Stream.ofNullable(column.findEarlierForm(nextColumnId)))
                 .toList();
         return new TableSchema(
                 nextColumnId - columns.size(),

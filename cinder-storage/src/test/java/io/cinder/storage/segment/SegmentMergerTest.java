@@ -11,6 +11,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.SchemaEditor;
 import io.cinder.core.schema.TableSchema;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SegmentMergerTest {
@@ -194,6 +196,47 @@ class SegmentMergerTest {
             readBytes.addAndGet(length);
             return delegate.readRange(offset, length);
         }
+    }
+
+    @Test
+    void convertsTheValuesOfPredecessorsInReadsAndMerges() throws IOException {
+        var schema = new TableSchema(
+                1,
+                List.of(new Column(0, "price", DataType.SMALLINT, true), new Column(1, "id", DataType.BIGINT, false)),
+                List.of(1),
+                List.of(),
+                1,
+                null);
+        List<TableSchema> schemas = new ArrayList<>(List.of(schema));
+        for (DataType type : List.of(DataType.ofDecimal(7, 2), DataType.ofDecimal(20, 3), DataType.ofDecimal(38, 21))) {
+            var editor = new SchemaEditor(schemas.getLast());
+            editor.succeedColumn(
+                    new Column(schemas.getLast().columns().getFirst().id(), "price", type, true));
+            schemas.add(editor.buildSchema());
+        }
+        TableSchema newest = schemas.getLast();
+        var random = new Random(1);
+        List<Segment> loads = new ArrayList<>();
+        List<List<@Nullable Object>> expectedRows = new ArrayList<>();
+        for (TableSchema version : schemas) {
+            DataType type = version.columns().getFirst().type();
+            List<List<@Nullable Object>> rows = new ArrayList<>();
+            for (int row = 0; row < 3_000; row++) {
+                long id = expectedRows.size();
+                BigDecimal price = row >= 1_024 && (row < 2_048 || random.nextBoolean())
+                        ? null
+                        : BigDecimal.valueOf((short) random.nextInt(), type.scale());
+                rows.add(Arrays.asList(price == null || !type.isInteger() ? price : (Object) price.longValue(), id));
+                expectedRows.add(Arrays.asList(price == null ? null : price.setScale(21), id));
+            }
+            loads.add(encodeVersion(version, rows, loads.size() + 1));
+            // The merge stores the type of its newest input.
+            Segment merged = mergeSegments(newest, loads, VersionSet.ALL);
+            assertThat(RandomTable.readRows(merged, newest.columns())).isEqualTo(expectedRows);
+            assertThat(merged.hasDroppedColumn(newest)).isFalse();
+        }
+        assertThatThrownBy(() -> loads.getLast().readChunk(0, schema.columns().getFirst()))
+                .hasMessageContaining("another type");
     }
 
     @Test

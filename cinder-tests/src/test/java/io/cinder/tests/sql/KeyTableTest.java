@@ -242,8 +242,23 @@ class KeyTableTest {
         assertThat(query("SELECT sku, revision, price, MICROSECOND(seen) FROM stock ORDER BY sku"))
                 .containsExactly("1|1|1.50|0", "2|5000000000|null|null", "6000000000|1|1234567.89|125000");
         assertThat(query("SELECT revision FROM stock WHERE sku = 1")).containsExactly("1");
+        execute("ALTER TABLE stock ADD COLUMN tax INT DEFAULT 7 COMMENT 'percent'");
+        execute(
+                "ALTER TABLE stock MODIFY COLUMN price DECIMAL(30,4), MODIFY COLUMN tax DECIMAL(11,1), RENAME COLUMN tax TO rate");
+        execute("INSERT INTO stock (sku, revision, price) VALUES (3, 1, -0.0001)");
+        for (String statement : List.of("SELECT 1", "ADMIN PURGE TABLE stock")) {
+            execute(statement);
+            assertThat(query("SELECT sku, price, rate FROM stock WHERE price <= 1.5 ORDER BY price"))
+                    .containsExactly("3|-0.0001|7.0", "1|1.5000|7.0");
+        }
+        assertThat(query("SHOW CREATE TABLE stock").getFirst())
+                .contains("`rate` decimal(11,1) DEFAULT '7.0' COMMENT 'percent'");
+        assertRefused("ALTER TABLE stock MODIFY COLUMN price DECIMAL(30,5)", "holds all values");
+        assertRefused(
+                "ALTER TABLE stock MODIFY COLUMN sku DECIMAL(20,0)",
+                "Cannot convert the stored values of column 'sku'");
         assertRefused("ALTER TABLE stock MODIFY COLUMN sku INT", "from BIGINT to INT");
-        assertRefused("ALTER TABLE stock MODIFY COLUMN price DECIMAL(18,2) NOT NULL", "NOT NULL");
+        assertRefused("ALTER TABLE stock MODIFY COLUMN price DECIMAL(30,4) NOT NULL", "NOT NULL");
         assertRefused("ALTER TABLE stock RENAME COLUMN sku TO price", "already exists");
     }
 
