@@ -186,5 +186,9 @@ final class VectorAccumulator implements Accumulator {
             memory.growDictionary(strings.getDictionary(), 1, input.getStringLength(row));
         }
         Vectors.copyValue(input, row, state, group);
+        if (state instanceof LongVector longs) {
+            // -0.0 equals 0.0, so the sign of the result would otherwise depend on the order of the rows.
+            longs.getValues()[group] = Vectors.getCanonicalValue(longs, group);
+        }
     }
 }
