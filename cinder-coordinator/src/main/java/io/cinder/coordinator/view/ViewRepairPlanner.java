@@ -64,6 +64,14 @@ public final class ViewRepairPlanner implements LeaderTask {
 
     private static final Duration TIMEOUT_PER_ROW = Duration.ofNanos(2_000);
     private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
+    /// A repair of gaps with more rows is a *bulk* repair.
+    private static final long BULK_ROW_COUNT = 2 * TARGET_ROW_COUNT;
+
+    /// Leaves most nodes to loads, queries and the repairs of small gaps.
+    private static final int NODES_PER_BULK_REPAIR = 8;
+
+    private static final int MIN_BULK_REPAIR_LIMIT = 3;
+
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     /// An error in the view's expressions repeats until the rows that cause it are removed.
@@ -79,6 +87,7 @@ public final class ViewRepairPlanner implements LeaderTask {
     private final RowRemovals removals;
     private final ViewPartitions partitions;
     private final Map<NodeId, ViewRepair> runningRepairs = new TreeMap<>();
+ private final Set<NodeId> bulkNodeIds = new HashSet<>();
     private final Set<PartitionId> delayedPartitionIds = new HashSet<>();
     /// Each doubles the timeout, because the estimate is low if versions differ in size.
     private final Multiset<PartitionId> timeoutCounts = HashMultiset.create();
@@ -133,6 +142,7 @@ public final class ViewRepairPlanner implements LeaderTask {
         nodes.getNodes().stream().filter(NodeRecord::isAlive).forEach(node -> idleNodes.put(node.getId(), node));
         runningRepairs.keySet().retainAll(idleNodes.keySet());
         idleNodes.keySet().removeAll(runningRepairs.keySet());
+ bulkNodeIds.retainAll(runningRepairs.keySet());
         ListMultimap<PartitionId, ViewRepair> repairsByPartition =
                 Multimaps.index(runningRepairs.values(), ViewRepair::partitionId);
         for (PartitionState partition : partitions.getIncompletePartitions()) {
@@ -154,9 +164,13 @@ public final class ViewRepairPlanner implements LeaderTask {
     private void startGapRepairs(
             PartitionState partition, List<ViewRepair> running, Map<NodeId, NodeRecord> idleNodes) {
         ViewCoverage coverage = ViewPartitions.getCoverage(partition);
+        long rowsPerVersion = computeRowsPerVersion(partition);
+        // A pass must not visit all gaps of a long backfill.
+        if (!canStartBulkRepair() && rowsPerVersion * coverage.gaps().getFirst().countVersions() > BULK_ROW_COUNT) {
+            return;
+        }
         Map<TabletId, TabletVersionRanges> gaps = coverage.indexGaps();
         running.forEach(repair -> repair.versions().forEach(versions -> gaps.remove(versions.tabletId())));
-        long rowsPerVersion = computeRowsPerVersion(partition);
         ListMultimap<NodeId, TabletVersionRanges> gapsByNode =
                 MultimapBuilder.treeKeys().arrayListValues().build();
         Map<NodeId, Long> rowCounts = new HashMap<>();
@@ -172,12 +186,19 @@ public final class ViewRepairPlanner implements LeaderTask {
         }
         for (NodeId nodeId : gapsByNode.keySet()) {
             List<TabletVersionRanges> versions = List.copyOf(gapsByNode.get(nodeId));
-            startRepair(
-                    requireNonNull(idleNodes.remove(nodeId)),
-                    partition,
-                    versions,
-                    Collections.nCopies(versions.size(), List.of(nodeId)));
+            boolean isBulk = rowCounts.getOrDefault(nodeId, 0L) > BULK_ROW_COUNT;
+            if (isBulk) {
+                if (!canStartBulkRepair()) {
+                    continue;
+                }
+                bulkNodeIds.add(nodeId);
+            }
+            startRepair(requireNonNull(idleNodes.remove(nodeId)), partition, versions, Collections.nCopies(versions.size(), List.of(nodeId)));
         }
+    }
+
+    private boolean canStartBulkRepair() {
+        return bulkNodeIds.size() < Math.max(MIN_BULK_REPAIR_LIMIT, nodes.getNodes().size() / NODES_PER_BULK_REPAIR);
     }
 
     private void startRemovalRepair(PartitionState partition, Map<NodeId, NodeRecord> idleNodes) {
@@ -216,7 +237,7 @@ public final class ViewRepairPlanner implements LeaderTask {
                 removals.listRemovalsBetween(
                         baseTable.id(), repair.appliedRemovalNumber(), repair.throughRemovalNumber()),
                 computeTimeout(partition, versions),
-                base.getBucketSets().isEmpty() ? null : base.toDescriptor());
+                base.getBucketSets().isEmpty() ? null : base.toDescriptor(), bulkNodeIds.contains(node.getId()));
         runningRepairs.put(node.getId(), repair);
         Futures.addCallback(
                 rpc.call(node.descriptor().address(), request, request.timeout())
@@ -234,7 +255,7 @@ public final class ViewRepairPlanner implements LeaderTask {
     private long computeRowsPerVersion(PartitionState partition) {
         PartitionState base = partitions.getBasePartition(partition);
         return base.getRowCount()
-                / Math.max(1, Arrays.stream(base.copyTabletVersions()).sum());
+                / Math.max(1, base.getVersionSum());
     }
 
     private Duration computeTimeout(PartitionState partition, List<TabletVersionRanges> versions) {

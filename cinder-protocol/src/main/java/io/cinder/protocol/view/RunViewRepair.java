@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /// @param pendingRemovals those to apply, oldest first
 /// @param timeout of the scans and the transaction
 /// @param rewrittenBase the base partition if it has bucket sets, whose tablets then replace `sourceNodeIds`
+/// @param isBulk whether it has so many rows that it yields to loads and queries, like a file load
 @TypeId(1253)
 public record RunViewRepair(
         ViewRepair repair,
@@ -30,7 +31,7 @@ public record RunViewRepair(
         List<RowRemoval> appliedRemovals,
         List<RowRemoval> pendingRemovals,
         Duration timeout,
-        @Nullable PartitionDescriptor rewrittenBase)
+        @Nullable PartitionDescriptor rewrittenBase, boolean isBulk)
         implements Request<RunViewRepair.Response> {
 
     /// @param needsRebuild the removed rows cannot be subtracted, and nothing was committed

@@ -1,5 +1,7 @@
 package io.cinder.server.view;
 
+import io.cinder.core.runtime.Workers;
+
 import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
@@ -151,13 +153,25 @@ public final class ViewRepairRunner {
                 if (sizeBytes >= WRITE_BYTES || index == batches.size() - 1) {
                     List<ByteBuffer> slice = batches.subList(startIndex, index + 1);
                     written = written.thenCompose(_ ->
-                                    node.environment().workers().submit(WorkClass.BACKGROUND, () -> encodeRows(slice)))
+                                    submitEncoding(slice))
                             .thenCompose(this::writeSegments);
                     startIndex = index + 1;
                     sizeBytes = 0;
                 }
             }
             return written.thenApply(_ -> !needsRebuild);
+        }
+
+        /// A scan computes a page only on request, so pacing this step paces the scan too.
+        private CompletableFuture<List<EncodedSegment>> submitEncoding(List<ByteBuffer> batches) {
+            Workers workers = node.environment().workers();
+            return workers.submit(request.isBulk() ? WorkClass.BULK : WorkClass.BACKGROUND, () -> {
+                List<EncodedSegment> segments = encodeRows(batches);
+                if (request.isBulk()) {
+                    workers.paceBulkTask();
+                }
+                return segments;
+            });
         }
 
         private CompletableFuture<?> writeSegments(List<EncodedSegment> segments) {
