@@ -34,7 +34,6 @@ import io.cinder.protocol.view.RunViewRepair;
 import io.cinder.protocol.view.ViewRepair;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -87,7 +86,7 @@ public final class ViewRepairPlanner implements LeaderTask {
     private final RowRemovals removals;
     private final ViewPartitions partitions;
     private final Map<NodeId, ViewRepair> runningRepairs = new TreeMap<>();
- private final Set<NodeId> bulkNodeIds = new HashSet<>();
+    private final Set<NodeId> bulkNodeIds = new HashSet<>();
     private final Set<PartitionId> delayedPartitionIds = new HashSet<>();
     /// Each doubles the timeout, because the estimate is low if versions differ in size.
     private final Multiset<PartitionId> timeoutCounts = HashMultiset.create();
@@ -142,7 +141,7 @@ public final class ViewRepairPlanner implements LeaderTask {
         nodes.getNodes().stream().filter(NodeRecord::isAlive).forEach(node -> idleNodes.put(node.getId(), node));
         runningRepairs.keySet().retainAll(idleNodes.keySet());
         idleNodes.keySet().removeAll(runningRepairs.keySet());
- bulkNodeIds.retainAll(runningRepairs.keySet());
+        bulkNodeIds.retainAll(runningRepairs.keySet());
         ListMultimap<PartitionId, ViewRepair> repairsByPartition =
                 Multimaps.index(runningRepairs.values(), ViewRepair::partitionId);
         for (PartitionState partition : partitions.getIncompletePartitions()) {
@@ -193,12 +192,17 @@ public final class ViewRepairPlanner implements LeaderTask {
                 }
                 bulkNodeIds.add(nodeId);
             }
-            startRepair(requireNonNull(idleNodes.remove(nodeId)), partition, versions, Collections.nCopies(versions.size(), List.of(nodeId)));
+            startRepair(
+                    requireNonNull(idleNodes.remove(nodeId)),
+                    partition,
+                    versions,
+                    Collections.nCopies(versions.size(), List.of(nodeId)));
         }
     }
 
     private boolean canStartBulkRepair() {
-        return bulkNodeIds.size() < Math.max(MIN_BULK_REPAIR_LIMIT, nodes.getNodes().size() / NODES_PER_BULK_REPAIR);
+        return bulkNodeIds.size()
+                < Math.max(MIN_BULK_REPAIR_LIMIT, nodes.getNodes().size() / NODES_PER_BULK_REPAIR);
     }
 
     private void startRemovalRepair(PartitionState partition, Map<NodeId, NodeRecord> idleNodes) {
@@ -237,7 +241,8 @@ public final class ViewRepairPlanner implements LeaderTask {
                 removals.listRemovalsBetween(
                         baseTable.id(), repair.appliedRemovalNumber(), repair.throughRemovalNumber()),
                 computeTimeout(partition, versions),
-                base.getBucketSets().isEmpty() ? null : base.toDescriptor(), bulkNodeIds.contains(node.getId()));
+                base.getBucketSets().isEmpty() ? null : base.toDescriptor(),
+                bulkNodeIds.contains(node.getId()));
         runningRepairs.put(node.getId(), repair);
         Futures.addCallback(
                 rpc.call(node.descriptor().address(), request, request.timeout())
@@ -254,8 +259,7 @@ public final class ViewRepairPlanner implements LeaderTask {
 
     private long computeRowsPerVersion(PartitionState partition) {
         PartitionState base = partitions.getBasePartition(partition);
-        return base.getRowCount()
-                / Math.max(1, base.getVersionSum());
+        return base.getRowCount() / Math.max(1, base.getVersionSum());
     }
 
     private Duration computeTimeout(PartitionState partition, List<TabletVersionRanges> versions) {

@@ -16,9 +16,10 @@ public enum WorkClass {
     QUERY,
     /// Compaction, scrub and checkpoints.
     BACKGROUND,
-    /// The short reads and writes that copy segments between nodes. Behind a merge, they would exceed their timeouts.
+    /// The short steps that copy segments between nodes, or flush a view. Behind a merge, they would exceed their
+    /// timeouts.
     COPY,
-    /// Adding deltas to the totals of materialized views, and flushing those. Memory fills if it falls behind.
+    /// Adding deltas to the totals of materialized views. Memory fills if it falls behind.
     VIEW,
     /// Lookups in the indexes of key tables. They may wait for the disk, so many run at once.
     KEY_INDEX,

@@ -64,6 +64,7 @@ final class ViewDeltaSender {
     private final Map<TableId, ViewWrite> views = new TreeMap<>();
     private @Nullable MemoryReservation memory;
     private boolean isClosed;
+    private long sendNanos;
 
     ViewDeltaSender(TransactionContext context, TransactionId transactionId) {
         this.context = context;
@@ -128,7 +129,8 @@ final class ViewDeltaSender {
     /// Returns null if the commit of `writes` has no deltas.
     @Nullable
     ViewDeltas createDeltas(List<TableWrite> writes) {
-        if (views.isEmpty()) {
+        if (views.isEmpty()
+                || context.getScheduler().getNanoTime() - sendNanos > SendViewDeltas.MAX_COMMIT_DELAY.toNanos()) {
             return null;
         }
         Map<TableId, Long> rowCounts = new HashMap<>();
@@ -178,6 +180,7 @@ final class ViewDeltaSender {
 
     private void sendMessages() {
         NodeContext node = context.node();
+        sendNanos = context.getScheduler().getNanoTime();
         ListMultimap<NodeId, SendViewDeltas.Delta> deltasByNode =
                 MultimapBuilder.linkedHashKeys().arrayListValues().build();
         views.forEach((viewId, view) -> {

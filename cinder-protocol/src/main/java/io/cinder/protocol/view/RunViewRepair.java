@@ -31,7 +31,8 @@ public record RunViewRepair(
         List<RowRemoval> appliedRemovals,
         List<RowRemoval> pendingRemovals,
         Duration timeout,
-        @Nullable PartitionDescriptor rewrittenBase, boolean isBulk)
+        @Nullable PartitionDescriptor rewrittenBase,
+        boolean isBulk)
         implements Request<RunViewRepair.Response> {
 
     /// @param needsRebuild the removed rows cannot be subtracted, and nothing was committed

@@ -6,11 +6,14 @@ import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.rpc.Message;
 import io.cinder.protocol.transport.TrafficClass;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 
 /// All deltas of one load for the replicas on one node. It precedes the commit, has no response and may be lost.
 @TypeId(1550)
 public record SendViewDeltas(int clusterEpoch, List<Delta> deltas) implements Message {
+    /// A commit that starts later leaves gaps, because replicas may have discarded its deltas.
+    public static final Duration MAX_COMMIT_DELAY = Duration.ofSeconds(15);
     /// @param rows in the format of `io.cinder.storage.view.DeltaLayout`
     public record Delta(TabletId tabletId, TransactionId transactionId, ByteBuffer rows) {}
 

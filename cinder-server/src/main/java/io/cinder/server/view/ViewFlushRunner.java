@@ -250,7 +250,7 @@ public final class ViewFlushRunner {
     private CompletableFuture<?> writeBatches(LoadTransaction transaction, Callable<List<EncodedSegment>> encodeNext) {
         return node.environment()
                 .workers()
-                .submit(WorkClass.VIEW, encodeNext)
+                .submit(WorkClass.COPY, encodeNext)
                 .thenCompose(segments -> segments.isEmpty()
                         ? CompletableFuture.completedFuture(Empty.INSTANCE)
                         : transaction

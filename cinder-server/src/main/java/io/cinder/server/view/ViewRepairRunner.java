@@ -1,13 +1,12 @@
 package io.cinder.server.view;
 
-import io.cinder.core.runtime.Workers;
-
 import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.Fingerprint;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.runtime.Workers;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.load.Loader;
 import io.cinder.load.transaction.LoadTransaction;
@@ -152,9 +151,7 @@ public final class ViewRepairRunner {
                 sizeBytes += batches.get(index).remaining();
                 if (sizeBytes >= WRITE_BYTES || index == batches.size() - 1) {
                     List<ByteBuffer> slice = batches.subList(startIndex, index + 1);
-                    written = written.thenCompose(_ ->
-                                    submitEncoding(slice))
-                            .thenCompose(this::writeSegments);
+                    written = written.thenCompose(_ -> submitEncoding(slice)).thenCompose(this::writeSegments);
                     startIndex = index + 1;
                     sizeBytes = 0;
                 }

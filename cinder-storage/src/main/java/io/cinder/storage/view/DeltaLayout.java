@@ -31,6 +31,8 @@ final class DeltaLayout {
     static final int LIMB_BITS = 44;
     static final int LIMB_COUNT = 3;
 
+    static final int RUN_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+
     /// Kernels read and write whole words this far past the end of a delta.
     static final int PADDING_BYTES = 32;
 

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.math.LongMath;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
+import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.view.ReadViewCommits;
 import io.cinder.protocol.view.SendViewDeltas;
@@ -22,16 +24,19 @@ import java.util.Set;
 /// The deltas that a node has received: *pending* ones until their commit is known, and recent committed ones, for
 /// earlier snapshots and for peers. It belongs to the event loop.
 final class DeltaStore {
-    /// A transaction that commits later finds its deltas missing.
-    private static final Duration PENDING_RETENTION = Duration.ofSeconds(60);
+    /// Leaves a loader as long again for its commit, and frees the deltas of aborted transactions.
+    private static final Duration PENDING_RETENTION = SendViewDeltas.MAX_COMMIT_DELAY.multipliedBy(2);
+
+    /// G1 divides the heap into about this many regions, of at least 1 MiB.
+    private static final int REGION_COUNT = 2048;
 
     private static final int OVERHEAD_BYTES = 200;
 
     private record Key(TabletId tabletId, TransactionId transactionId) {}
 
-    private record Pending(byte[] rows, long arrivalNanos) {}
+    private record Pending(ByteBuffer rows, long arrivalNanos) {}
 
-    private record Committed(byte[] rows, long commitNanos, Generation generation, long position) {}
+    private record Committed(ByteBuffer rows, long commitNanos, Generation generation, long position) {}
 
     private final Scheduler scheduler;
     private final MemoryReservation memory;
@@ -39,10 +44,19 @@ final class DeltaStore {
     private final LinkedHashMap<Key, Pending> pending = new LinkedHashMap<>();
     private final LinkedHashMap<Key, Committed> committed = new LinkedHashMap<>();
     private final Multiset<TabletId> pendingCounts = LinkedHashMultiset.create();
+    private final int maxChunkBytes;
+
+    /// Committed deltas are copied to chunks that fill a region. The garbage collector never copies those, whereas
+    /// it would copy single deltas several times in their few seconds.
+    private ByteBuffer chunk = ByteBuffer.allocate(0);
+
     private long committedBytes;
 
-    DeltaStore(Scheduler scheduler, MemoryPool pool, long maxCommittedBytes) {
-        this.scheduler = scheduler;
+    DeltaStore(Environment environment, MemoryPool pool, long maxCommittedBytes) {
+        scheduler = environment.scheduler();
+        long regionBytes =
+                LongMath.ceilingPowerOfTwo(environment.memory().getPolicy().heapBytes() / REGION_COUNT);
+        maxChunkBytes = Math.clamp(regionBytes, 1 << 20, 32 << 20) - OVERHEAD_BYTES;
         this.maxCommittedBytes = maxCommittedBytes;
         memory = pool.openReservation("the deltas of materialized views");
     }
@@ -58,7 +72,7 @@ final class DeltaStore {
     void addDelta(SendViewDeltas.Delta delta) {
         var key = new Key(delta.tabletId(), delta.transactionId());
         if (!pending.containsKey(key) && !committed.containsKey(key)) {
-            byte[] rows = SliceMap.padDelta(delta.rows());
+            ByteBuffer rows = delta.rows();
             memory.forceAddBytes(getSizeBytes(rows));
             pending.put(key, new Pending(rows, scheduler.getNanoTime()));
             pendingCounts.add(delta.tabletId());
@@ -74,14 +88,13 @@ final class DeltaStore {
         return Optional.ofNullable(pending.get(key))
                 .map(Pending::rows)
                 .or(() -> Optional.ofNullable(committed.get(key)).map(Committed::rows))
-                .map(rows -> new SendViewDeltas.Delta(
-                        tabletId, transactionId, ByteBuffer.wrap(rows, 0, rows.length - DeltaLayout.PADDING_BYTES)));
+                .map(rows -> new SendViewDeltas.Delta(tabletId, transactionId, rows.duplicate()));
     }
 
     /// Appends a pending delta to `generation`.
     void commitDelta(TabletId tabletId, ReadViewCommits.Commit commit, Generation generation) {
         var key = new Key(tabletId, commit.transactionId());
-        byte[] rows = requireNonNull(pending.remove(key)).rows();
+        ByteBuffer rows = copyToChunk(requireNonNull(pending.remove(key)).rows());
         pendingCounts.remove(tabletId);
         generation.appendDelta(commit.position(), rows);
         committed.put(key, new Committed(rows, scheduler.getNanoTime(), generation, commit.position()));
@@ -106,13 +119,17 @@ final class DeltaStore {
         return oldest != null;
     }
 
-    /// @param retention that of committed deltas, while they fit their limit
-    void expireDeltas(Duration retention) {
-        long nowNanos = scheduler.getNanoTime();
+    void expirePendingDeltas(Duration retention) {
         while (!pending.isEmpty()
-                && nowNanos - pending.firstEntry().getValue().arrivalNanos() >= PENDING_RETENTION.toNanos()) {
+                && scheduler.getNanoTime() - pending.firstEntry().getValue().arrivalNanos() >= retention.toNanos()) {
             discardOldestPending();
         }
+    }
+
+    /// @param retention that of committed deltas, while they fit their limit
+    void expireDeltas(Duration retention) {
+        expirePendingDeltas(PENDING_RETENTION);
+        long nowNanos = scheduler.getNanoTime();
         for (Iterator<Committed> deltas = committed.values().iterator(); deltas.hasNext(); ) {
             Committed oldest = deltas.next();
             if ((committedBytes <= maxCommittedBytes && nowNanos - oldest.commitNanos() < retention.toNanos())
@@ -123,9 +140,20 @@ final class DeltaStore {
             committedBytes -= getSizeBytes(oldest.rows());
             memory.forceAddBytes(-getSizeBytes(oldest.rows()));
         }
+        chunk = ByteBuffer.allocate(0);
     }
 
-    private static long getSizeBytes(byte[] rows) {
-        return OVERHEAD_BYTES + (long) rows.length;
+    private ByteBuffer copyToChunk(ByteBuffer rows) {
+        int paddedBytes = rows.remaining() + DeltaLayout.PADDING_BYTES;
+        if (chunk.remaining() < paddedBytes) {
+            chunk = ByteBuffer.allocate((int) Math.max(paddedBytes, Math.min(committedBytes, maxChunkBytes)));
+        }
+        ByteBuffer copy = chunk.slice(chunk.position(), rows.remaining());
+        chunk.put(rows.duplicate());
+        return copy;
+    }
+
+    private static long getSizeBytes(ByteBuffer rows) {
+        return OVERHEAD_BYTES + (long) rows.remaining();
     }
 }

@@ -2,6 +2,7 @@ package io.cinder.storage.view;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -23,7 +24,7 @@ final class Generation {
     private final Object lock;
 
     private final SliceMap slices;
-    private final ConcurrentNavigableMap<Long, byte[]> deltasByPosition = new ConcurrentSkipListMap<>();
+    private final ConcurrentNavigableMap<Long, ByteBuffer> deltasByPosition = new ConcurrentSkipListMap<>();
     private volatile long appliedPosition;
     private volatile long forgottenPosition;
     private volatile long sizeBytes;
@@ -35,7 +36,7 @@ final class Generation {
         slices = new SliceMap(layout);
     }
 
-    void appendDelta(long position, byte[] delta) {
+    void appendDelta(long position, ByteBuffer delta) {
         deltasByPosition.put(position, delta);
     }
 
@@ -73,11 +74,11 @@ final class Generation {
     void applyDeltas(long position) {
         while (!isInvalid) {
             synchronized (lock) {
-                Map.Entry<Long, byte[]> next = deltasByPosition.higherEntry(appliedPosition);
+                Map.Entry<Long, ByteBuffer> next = deltasByPosition.higherEntry(appliedPosition);
                 if (next == null || next.getKey() > position) {
                     return;
                 }
-                addDelta(next.getValue(), 1, _ -> true);
+                addDelta(next.getValue(), 1, null);
                 appliedPosition = next.getKey();
                 sizeBytes = slices.getSizeBytes();
             }
@@ -91,7 +92,7 @@ final class Generation {
     <T extends @Nullable Object> T readSlices(long position, LongPredicate filter, Function<SliceMap, T> reader) {
         applyDeltas(position);
         synchronized (lock) {
-            List<byte[]> laterDeltas = position < appliedPosition
+            List<ByteBuffer> laterDeltas = position < appliedPosition
                     ? List.copyOf(deltasByPosition
                             .subMap(position, false, appliedPosition, true)
                             .values())
@@ -115,7 +116,7 @@ final class Generation {
         }
     }
 
-    private void addDelta(byte[] delta, int sign, LongPredicate filter) {
+    private void addDelta(ByteBuffer delta, int sign, @Nullable LongPredicate filter) {
         try {
             slices.addDelta(delta, sign, filter);
         } catch (CinderException _) {

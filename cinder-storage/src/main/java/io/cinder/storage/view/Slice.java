@@ -1,6 +1,6 @@
 package io.cinder.storage.view;
 
-import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.math.LongMath;
 import io.cinder.core.batch.Words;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,11 +13,11 @@ import java.util.List;
 /// the slot has its hash and its index in a list.
 final class Slice {
     static final int KEY_WORD_COUNT = 2;
-    static final int MAX_INLINE_KEY_BYTES = 15;
 
-    private static final int TAG_SHIFT = 56;
-    private static final long LONG_KEY_TAG = 0x7FL << TAG_SHIFT;
-    private static final int MIN_CAPACITY = 4;
+    static final int TAG_SHIFT = 56;
+    static final long LONG_KEY_TAG = 0x7FL << TAG_SHIFT;
+    private static final int MIN_CAPACITY = 3;
+    private static final int ARRAY_HEADER_BYTES = 32;
 
     /// This object, its arrays and its entries in the maps of its owner.
     private static final int OVERHEAD_BYTES = 320;
@@ -28,6 +28,9 @@ final class Slice {
     final long hash;
     final byte[] prefix;
     final int stride;
+
+    /// A short prefix with its length, or the hash of a longer one. Only a [SliceMap] uses it.
+    long prefixDigest;
 
     private final List<byte[]> longKeys = new ArrayList<>();
     private long[] slots;
@@ -42,7 +45,7 @@ final class Slice {
         this.hash = hash;
         this.prefix = prefix;
         stride = KEY_WORD_COUNT + layout.wordCount;
-        capacity = MIN_CAPACITY + expectedGroupCount / 3 * 4;
+        capacity = MIN_CAPACITY + (int) (4L * expectedGroupCount / 3);
         slots = new long[capacity * stride];
     }
 
@@ -54,20 +57,6 @@ final class Slice {
         groupCount = original.groupCount;
         longKeyBytes = original.longKeyBytes;
         hasUpperLimbs = original.hasUpperLimbs;
-    }
-
-    /// Returns the first key word of a key in a padded array.
-    static long readFirstKeyWord(byte[] bytes, int offset, int length) {
-        return length > MAX_INLINE_KEY_BYTES
-                ? Hashing.xxh3_64().hashBytesToLong(bytes, offset, length)
-                : Words.readWord(bytes, offset) & Words.maskLowBytes(length);
-    }
-
-    static long readSecondKeyWord(byte[] bytes, int offset, int length) {
-        return length > MAX_INLINE_KEY_BYTES
-                ? LONG_KEY_TAG
-                : (Words.readWord(bytes, offset + Long.BYTES) & Words.maskLowBytes(length - Long.BYTES))
-                        | (length + 1L) << TAG_SHIFT;
     }
 
     /// A slot is an offset into this array, which an insertion may replace.
@@ -101,9 +90,8 @@ final class Slice {
     /// The capacity is part of the hash: otherwise the groups of one slice, in the order of their slots, would
     /// form one cluster in a smaller one.
     int getHomeSlot(long firstWord, long secondWord) {
-        long mixed = (firstWord + capacity) * 0x9E3779B97F4A7C15L + (secondWord >= LONG_KEY_TAG ? 0 : secondWord);
-        mixed = (mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L;
-        return (int) (((mixed >>> 32) * capacity) >>> 32) * stride;
+        long mixed = (firstWord + capacity) * 0x9E3779B97F4A7C15L + Math.min(secondWord, LONG_KEY_TAG);
+        return (int) Math.unsignedMultiplyHigh((mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L, capacity) * stride;
     }
 
     /// Returns the slot of a key, which it inserts if need be. It reads `bytes` only for a long key.
@@ -193,7 +181,9 @@ final class Slice {
 
     private void growTable() {
         long[] oldSlots = slots;
-        capacity *= 2;
+        // The array then just fits a power of two, and so whole regions of the garbage collector.
+        long sizeBytes = 2 * LongMath.ceilingPowerOfTwo((long) Long.BYTES * oldSlots.length + ARRAY_HEADER_BYTES);
+        capacity = Math.toIntExact((sizeBytes - ARRAY_HEADER_BYTES) / Long.BYTES / stride);
         slots = new long[Math.multiplyExact(capacity, stride)];
         for (int oldSlot = 0; oldSlot < oldSlots.length; oldSlot += stride) {
             if (oldSlots[oldSlot + 1] != 0) {

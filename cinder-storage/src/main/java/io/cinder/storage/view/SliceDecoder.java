@@ -48,7 +48,11 @@ final class SliceDecoder extends AbstractIterator<ColumnBatch> {
             }
             if (hasTotals(current)) {
                 if (rowCount == batch.getVector(0).getCapacity()) {
-                    batch.ensureCapacity(Math.min(maxRowCount, rowCount + current.getGroupCount()));
+                    batch.ensureCapacity(Math.min(
+                            maxRowCount,
+                            rowCount == 0
+                                    ? current.getGroupCount()
+                                    : Math.max(4 * rowCount, rowCount + current.getGroupCount())));
                 }
                 decodeKey(current.prefix, layout.prefixColumns, batch, rowCount);
                 decodeKey(current.readKey(slot, inlineKey), layout.keyColumns, batch, rowCount);

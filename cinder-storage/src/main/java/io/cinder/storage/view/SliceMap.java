@@ -6,48 +6,36 @@ import com.google.common.collect.MultimapBuilder;
 import io.cinder.core.batch.Words;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// The slices of some deltas of one tablet. Not thread-safe.
+///
+/// It adds rows in blocks: one loop decodes them, one fetches their slots so that the cache misses overlap, and one
+/// updates the slots. The loops treat the first two words apart, because an inner loop costs more than its work.
 final class SliceMap {
-    /// The rows whose cache misses overlap.
     private static final int BLOCK_ROW_COUNT = 64;
 
-    /// A view of the prefix of a run, or a copy of that of a slice.
-    private static final class Prefix {
-        byte[] bytes = {};
-        int offset;
-        int length;
+    /// A row of a block has its slice and home slot, the offset and length of its key, the key words and its words.
+    private static final int LOCATION = 0;
 
-        @Override
-        public boolean equals(@Nullable Object object) {
-            return object instanceof Prefix other
-                    && Arrays.equals(
-                            bytes, offset, offset + length, other.bytes, other.offset, other.offset + other.length);
-        }
-
-        @Override
-        public int hashCode() {
-            return (int) Hashing.xxh3_64().hashBytesToLong(bytes, offset, length);
-        }
-    }
+    private static final int KEY_RANGE = 1;
+    private static final int KEY = 2;
+    private static final int WORDS = KEY + Slice.KEY_WORD_COUNT;
 
     private final DeltaLayout layout;
-    private final Map<Prefix, Slice> slicesByPrefix = new HashMap<>();
     private final ListMultimap<Long, Slice> slicesByHash =
             MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
-    private final Prefix runPrefix = new Prefix();
+    private final long[] block;
+    private final int rowStride;
+    private Slice[] slices = new Slice[2];
+    private int sliceCount;
 
-    private final Slice[] blockSlices = new Slice[BLOCK_ROW_COUNT];
-    private final long[] blockKeys = new long[Slice.KEY_WORD_COUNT * BLOCK_ROW_COUNT];
-    private final int[] blockKeyOffsets = new int[BLOCK_ROW_COUNT];
-    private final int[] blockKeyLengths = new int[BLOCK_ROW_COUNT];
-    private final long[] blockWords;
+    /// A hash table of prefixes with linear probing, whose elements are indexes of `slices` plus one.
+    private int[] sliceNumbers = new int[2 * slices.length];
 
     /// Keeps the compiler from removing the loads that fetch the slots of a block.
     @SuppressWarnings("UnusedVariable")
@@ -57,14 +45,15 @@ final class SliceMap {
 
     SliceMap(DeltaLayout layout) {
         this.layout = layout;
-        blockWords = new long[layout.wordCount * BLOCK_ROW_COUNT];
+        rowStride = WORDS + layout.wordCount;
+        block = new long[rowStride * BLOCK_ROW_COUNT];
     }
 
     /// Returns a copy of `delta` for [#addDelta].
-    static byte[] padDelta(ByteBuffer delta) {
-        byte[] bytes = new byte[delta.remaining() + DeltaLayout.PADDING_BYTES];
-        delta.get(delta.position(), bytes, 0, delta.remaining());
-        return bytes;
+    static ByteBuffer padDelta(ByteBuffer delta) {
+        return ByteBuffer.allocate(delta.remaining() + DeltaLayout.PADDING_BYTES)
+                .put(delta.duplicate())
+                .flip();
     }
 
     long getSizeBytes() {
@@ -80,81 +69,182 @@ final class SliceMap {
         return slicesByHash.get(hash);
     }
 
-    /// Adds the runs of `delta` whose hashes pass `filter`. After an exception, the map is invalid.
+    /// Adds the runs of a delta whose hashes pass `filter`. After an exception, the map is invalid.
     ///
+    /// @param padded its array continues for [DeltaLayout#PADDING_BYTES]
     /// @param sign -1 to subtract them, and otherwise 1
-    void addDelta(byte[] delta, int sign, LongPredicate filter) {
-        int rowCount = 0;
+    /// @param filter null for all runs
+    void addDelta(ByteBuffer padded, int sign, @Nullable LongPredicate filter) {
+        byte[] delta = padded.array();
+        long[] rows = block;
         int wordCount = layout.wordCount;
-        for (int runOffset = 0, endOffset;
-                runOffset < delta.length - DeltaLayout.PADDING_BYTES;
-                runOffset = endOffset) {
-            long hash = Words.readWord(delta, runOffset);
-            int offset = runOffset + Long.BYTES + Integer.BYTES;
-            endOffset = offset + Words.readInt(delta, runOffset + Long.BYTES);
-            if (!filter.test(hash)) {
+        int end = 0;
+        int offset = padded.arrayOffset() + padded.position();
+        while (offset < padded.arrayOffset() + padded.limit()) {
+            long hash = Words.readWord(delta, offset);
+            int runEnd = offset + DeltaLayout.RUN_HEADER_BYTES + Words.readInt(delta, offset + Long.BYTES);
+            if (filter != null && !filter.test(hash)) {
+                offset = runEnd;
                 continue;
             }
+            offset += DeltaLayout.RUN_HEADER_BYTES;
             long bits = Words.readWord(delta, offset);
             offset += DeltaLayout.getWordLength(bits);
             int prefixLength = (int) DeltaLayout.decodeWord(bits);
-            Slice slice = getOrCreateSlice(hash, delta, offset, prefixLength);
-            for (offset += prefixLength; offset < endOffset; ) {
+            long location = (long) findOrAddSlice(hash, delta, offset, prefixLength) << Integer.SIZE;
+            for (offset += prefixLength; offset < runEnd; ) {
+                rows[end + LOCATION] = location;
+                int firstByte = delta[offset];
+                // A length of one byte is at most 15, so the key fits a slot.
+                if (DeltaLayout.getWordLength(firstByte) == 1) {
+                    int length = firstByte >> 3;
+                    long mask = ~(-1L << (Byte.SIZE * length));
+                    long isTwoWords = (Long.BYTES - 1 - length) >> 31;
+                    rows[end + KEY] = Words.readWord(delta, offset + 1) & (mask | isTwoWords);
+                    rows[end + KEY + 1] = (Words.readWord(delta, offset + 1 + Long.BYTES) & mask & isTwoWords)
+                            | (length + 1L) << Slice.TAG_SHIFT;
+                    offset += 1 + length;
+                } else {
+                    offset = readLongKey(delta, offset, end);
+                }
                 bits = Words.readWord(delta, offset);
                 offset += DeltaLayout.getWordLength(bits);
-                int keyLength = (int) DeltaLayout.decodeWord(bits);
-                blockSlices[rowCount] = slice;
-                blockKeys[2 * rowCount] = Slice.readFirstKeyWord(delta, offset, keyLength);
-                blockKeys[2 * rowCount + 1] = Slice.readSecondKeyWord(delta, offset, keyLength);
-                blockKeyOffsets[rowCount] = offset;
-                blockKeyLengths[rowCount] = keyLength;
-                offset += keyLength;
-                for (int word = 0; word < wordCount; word++) {
+                rows[end + WORDS] = sign * DeltaLayout.decodeWord(bits);
+                if (wordCount > 1) {
                     bits = Words.readWord(delta, offset);
                     offset += DeltaLayout.getWordLength(bits);
-                    blockWords[rowCount * wordCount + word] = sign * DeltaLayout.decodeWord(bits);
+                    rows[end + WORDS + 1] = sign * DeltaLayout.decodeWord(bits);
+                    offset = wordCount > 2 ? readFurtherWords(delta, offset, sign, end) : offset;
                 }
-                if (++rowCount == BLOCK_ROW_COUNT) {
-                    addBlock(delta, rowCount);
-                    rowCount = 0;
+                end += rowStride;
+                if (end == rows.length) {
+                    addBlock(delta, end);
+                    end = 0;
                 }
             }
         }
-        addBlock(delta, rowCount);
+        addBlock(delta, end);
     }
 
-    private void addBlock(byte[] delta, int rowCount) {
+    private int readLongKey(byte[] delta, int startOffset, int row) {
+        long bits = Words.readWord(delta, startOffset);
+        int offset = startOffset + DeltaLayout.getWordLength(bits);
+        long length = DeltaLayout.decodeWord(bits);
+        block[row + KEY_RANGE] = length << Integer.SIZE | offset;
+        block[row + KEY] = Hashing.xxh3_64().hashBytesToLong(delta, offset, (int) length);
+        block[row + KEY + 1] = Slice.LONG_KEY_TAG;
+        return offset + (int) length;
+    }
+
+    private int readFurtherWords(byte[] delta, int startOffset, int sign, int row) {
+        int offset = startOffset;
+        for (int word = 2; word < layout.wordCount; word++) {
+            long bits = Words.readWord(delta, offset);
+            offset += DeltaLayout.getWordLength(bits);
+            block[row + WORDS + word] = sign * DeltaLayout.decodeWord(bits);
+        }
+        return offset;
+    }
+
+    private void addBlock(byte[] delta, int end) {
+        fetchSlots(end);
+        long[] rows = block;
+        int wordCount = layout.wordCount;
+        int stride = Slice.KEY_WORD_COUNT + wordCount;
+        long magnitudes = 0;
+        for (int row = 0; row < end; row += rowStride) {
+            Slice slice = slices[(int) (rows[row + LOCATION] >> Integer.SIZE)];
+            long[] table = slice.getSlots();
+            long firstWord = rows[row + KEY];
+            long secondWord = rows[row + KEY + 1];
+            // If the table has grown since, this search only ends at the wrong empty slot.
+            int slot = (int) rows[row + LOCATION];
+            while (((table[slot] ^ firstWord) | (table[slot + 1] ^ secondWord)) != 0 && table[slot + 1] != 0) {
+                slot = slot + stride == table.length ? 0 : slot + stride;
+            }
+            if (table[slot + 1] == 0 || secondWord == Slice.LONG_KEY_TAG) {
+                slot = insertKey(slice, delta, row);
+                table = slice.getSlots();
+            }
+            if (wordCount > 2) {
+                slice.addTotals(slot, rows, row + WORDS);
+                continue;
+            }
+            magnitudes |= Math.abs(table[slot + Slice.KEY_WORD_COUNT] += rows[row + WORDS]);
+            if (wordCount > 1) {
+                magnitudes |= Math.abs(table[slot + Slice.KEY_WORD_COUNT + 1] += rows[row + WORDS + 1]);
+            }
+        }
+        if (magnitudes < 0 || magnitudes >= DeltaLayout.MAX_WORD) {
+            throw DeltaLayout.createOverflow();
+        }
+    }
+
+    private void fetchSlots(int end) {
+        long[] rows = block;
+        for (int row = 0; row < end; row += rowStride) {
+            rows[row + LOCATION] |= slices[(int) (rows[row + LOCATION] >> Integer.SIZE)].getHomeSlot(
+                    rows[row + KEY], rows[row + KEY + 1]);
+        }
         long bits = 0;
-        for (int row = 0; row < rowCount; row++) {
-            Slice slice = blockSlices[row];
-            int slot = slice.getHomeSlot(blockKeys[2 * row], blockKeys[2 * row + 1]);
-            bits ^= slice.getSlots()[slot] ^ slice.getSlots()[slot + slice.stride - 1];
+        for (int row = 0; row < end; row += rowStride) {
+            long[] table = slices[(int) (rows[row + LOCATION] >> Integer.SIZE)].getSlots();
+            int slot = (int) rows[row + LOCATION];
+            bits ^= table[slot] ^ table[Math.min(slot + 7, table.length - 1)];
         }
         prefetchedBits = bits;
-        for (int row = 0; row < rowCount; row++) {
-            Slice slice = blockSlices[row];
-            long oldSizeBytes = slice.getSizeBytes();
-            int slot = slice.insertKey(
-                    blockKeys[2 * row], blockKeys[2 * row + 1], delta, blockKeyOffsets[row], blockKeyLengths[row]);
-            slice.addTotals(slot, blockWords, row * layout.wordCount);
-            sizeBytes += slice.getSizeBytes() - oldSizeBytes;
-        }
     }
 
-    private Slice getOrCreateSlice(long hash, byte[] delta, int offset, int length) {
-        runPrefix.bytes = delta;
-        runPrefix.offset = offset;
-        runPrefix.length = length;
-        Slice slice = slicesByPrefix.get(runPrefix);
-        if (slice == null) {
-            slice = new Slice(layout, hash, Arrays.copyOfRange(delta, offset, offset + length), 0);
-            var prefix = new Prefix();
-            prefix.bytes = slice.prefix;
-            prefix.length = length;
-            slicesByPrefix.put(prefix, slice);
-            slicesByHash.put(hash, slice);
-            sizeBytes += slice.getSizeBytes();
+    private int insertKey(Slice slice, byte[] delta, int row) {
+        long oldSizeBytes = slice.getSizeBytes();
+        long range = block[row + KEY_RANGE];
+        int slot = slice.insertKey(
+                block[row + KEY], block[row + KEY + 1], delta, (int) range, (int) (range >> Integer.SIZE));
+        sizeBytes += slice.getSizeBytes() - oldSizeBytes;
+        return slot;
+    }
+
+    /// Returns its index in `slices`.
+    private int findOrAddSlice(long hash, byte[] delta, int offset, int length) {
+        long digest = length < Long.BYTES
+                ? (Words.readWord(delta, offset) << Byte.SIZE | length) & ~(-1L << Byte.SIZE << (Byte.SIZE * length))
+                : Hashing.xxh3_64().hashBytesToLong(delta, offset, length) | 0xFF;
+        int index = getHomeIndex(digest);
+        for (; sliceNumbers[index] != 0; index = (index + 1) & (sliceNumbers.length - 1)) {
+            Slice slice = slices[sliceNumbers[index] - 1];
+            if (slice.prefixDigest == digest
+                    && (length < Long.BYTES
+                            || Arrays.equals(slice.prefix, 0, slice.prefix.length, delta, offset, offset + length))) {
+                return sliceNumbers[index] - 1;
+            }
         }
-        return slice;
+        var slice = new Slice(layout, hash, Arrays.copyOfRange(delta, offset, offset + length), 0);
+        slice.prefixDigest = digest;
+        return addSlice(slice);
+    }
+
+    private int addSlice(Slice slice) {
+        if (sliceCount == slices.length) {
+            slices = Arrays.copyOf(slices, 2 * sliceCount);
+            sliceNumbers = new int[2 * slices.length];
+            IntStream.range(0, sliceCount).forEach(this::indexSlice);
+        }
+        slices[sliceCount] = slice;
+        indexSlice(sliceCount);
+        slicesByHash.put(slice.hash, slice);
+        sizeBytes += slice.getSizeBytes();
+        return sliceCount++;
+    }
+
+    private void indexSlice(int sliceIndex) {
+        int index = getHomeIndex(slices[sliceIndex].prefixDigest);
+        while (sliceNumbers[index] != 0) {
+            index = (index + 1) & (sliceNumbers.length - 1);
+        }
+        sliceNumbers[index] = sliceIndex + 1;
+    }
+
+    private int getHomeIndex(long digest) {
+        return (int) ((digest * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(sliceNumbers.length - 1L));
     }
 }

@@ -83,13 +83,17 @@ class MaterializedViewTest {
 
     @Test
     void returnsExtremeZeroWithoutSign() {
-        database.executeSql("CREATE TABLE readings (id INT, sensor INT, reading DOUBLE) DISTRIBUTED BY HASH(id) BUCKETS 1");
-        database.executeSql("CREATE MATERIALIZED VIEW extremes AS SELECT sensor, MIN(reading), MAX(reading) FROM readings GROUP BY sensor");
+        database.executeSql(
+                "CREATE TABLE readings (id INT, sensor INT, reading DOUBLE) DISTRIBUTED BY HASH(id) BUCKETS 1");
+        database.executeSql(
+                "CREATE MATERIALIZED VIEW extremes AS SELECT sensor, MIN(reading), MAX(reading) FROM readings GROUP BY sensor");
         database.pushRows("readings", "first", "2,1,-0.0\n2,2,0.0\n");
         database.pushRows("readings", "second", "1,1,0.0\n1,2,-0.0\n");
 
-        assertThat(database.queryView(
-                        "extremes", "SELECT sensor, CAST(MIN(reading) AS STRING), CAST(MAX(reading) AS STRING) FROM readings GROUP BY sensor"))
+        assertThat(
+                        database.queryView(
+                                "extremes",
+                                "SELECT sensor, CAST(MIN(reading) AS STRING), CAST(MAX(reading) AS STRING) FROM readings GROUP BY sensor"))
                 .containsExactly("1|0|0", "2|0|0");
     }
 

@@ -131,8 +131,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
         return switch (workClass) {
             case LOG_IO -> LOG_IO_THREAD_COUNT;
             case KEY_INDEX -> Math.max(KEY_INDEX_THREAD_COUNT, processorCount);
-            // One adds deltas, and one flushes.
-            case VIEW -> 2;
+            case VIEW -> 1;
             case LOAD, DISK_LOAD, QUERY, BULK -> Math.max(2, processorCount);
             // Half of the processors stay free for the work on which a client waits.
             case BACKLOG, DISK_BACKLOG, BACKGROUND, COPY, BULK_IO -> Math.max(2, processorCount / 2);
