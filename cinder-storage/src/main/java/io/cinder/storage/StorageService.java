@@ -80,6 +80,7 @@ public final class StorageService {
     private final Compactor compactor;
     private final KeyTablets keyTablets;
     private final RepairScheduler repairs;
+    private final ViewBuffers viewBuffers;
     private final SnapshotReader reader;
     private final StorageMetrics metrics;
     private final RunStore runStore;
@@ -120,6 +121,7 @@ public final class StorageService {
                 context.environment(), segments, replicas, verifier, config.compaction(), mergers, mergeExchange);
         repairs = new RepairScheduler(scheduler, replicas, peers, epoch, config.repair(), compactor::isOverLimit);
         keyTablets = new KeyTablets(context, replicas, verifier, config.compaction(), mergers);
+        viewBuffers = createViewBuffers(registry);
         reader = new SnapshotReader(
                 scheduler,
                 replicas,
@@ -127,7 +129,7 @@ public final class StorageService {
                 context.incarnation().nodeId(),
                 new ReadCatchUp(replicas, subscriber, repairs),
                 keyTablets::wrapSnapshot,
-                createViewBuffers(registry));
+                viewBuffers);
         metrics = new StorageMetrics(segments, replicas, pending, compactor, keyTablets, repairs, registry);
         runStore = new RunStore(context, segments, replicas);
         partAssembler =
@@ -261,6 +263,7 @@ public final class StorageService {
                 context,
                 replicas,
                 pending,
+                viewBuffers,
                 response -> heartbeatListeners.forEach(listener -> listener.accept(response)),
                 this::handleFencing);
         Runnable sendHeartbeat = () -> {

@@ -143,7 +143,11 @@ public final class ViewGenerations implements ViewMaintenance {
         List<ReadViewCommits.TabletCommits> results = new ArrayList<>();
         for (ReadViewCommits.Cursor cursor : request.cursors()) {
             tablets.findTablet(cursor.tabletId())
-                    .filter(tablet -> tablet.getPartition().getViewCoverage() != null)
+                    .filter(tablet -> tablet.getPartition().getViewCoverage() != null
+                            && tablet.getPlacement()
+                                    .toDescriptor()
+                                    .listDeltaReceiverIds()
+                                    .contains(request.nodeId()))
                     .ifPresent(tablet -> results.add(listCommits(tablet, cursor.position())));
         }
         return new ReadViewCommits.Response(results);

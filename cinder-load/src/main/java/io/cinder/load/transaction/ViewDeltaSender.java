@@ -1,7 +1,6 @@
 package io.cinder.load.transaction;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.cinder.core.id.NodeId;
@@ -215,8 +214,7 @@ final class ViewDeltaSender {
             TabletDescriptor tablet = partition.tablets().get(bucket);
             var delta = new SendViewDeltas.Delta(
                     tablet.id(), transactionId, concatenateBuffers(deltasByBucket.get(bucket)));
-            Iterables.concat(tablet.replicaNodeIds(), tablet.incomingNodeIds())
-                    .forEach(nodeId -> deltasByNode.put(nodeId, delta));
+            tablet.listDeltaReceiverIds().forEach(nodeId -> deltasByNode.put(nodeId, delta));
         }
         return new ViewDeltas.Partition(partition.id(), buckets);
     }

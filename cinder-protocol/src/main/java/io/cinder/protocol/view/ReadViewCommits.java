@@ -1,6 +1,7 @@
 package io.cinder.protocol.view;
 
 import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.coordinator.LinearizableRead;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param clusterId the cluster to which the coordinator must belong, or null for any
 @TypeId(1552)
-public record ReadViewCommits(@Nullable UUID clusterId, int clusterEpoch, List<Cursor> cursors)
+public record ReadViewCommits(@Nullable UUID clusterId, int clusterEpoch, NodeId nodeId, List<Cursor> cursors)
         implements Request<ReadViewCommits.Response> {
 
     /// The same request for the leader.
@@ -23,7 +24,7 @@ public record ReadViewCommits(@Nullable UUID clusterId, int clusterEpoch, List<C
     /// @param position the caller knows the commits through this one
     public record Cursor(TabletId tabletId, long position) {}
 
-    /// @param tablets without those that are in no current view partition
+    /// @param tablets only those of current view partitions whose deltas the node receives
     public record Response(List<TabletCommits> tablets) {}
 
     /// @param evictedPosition that of the tablet's last commit that the coordinator no longer knows

@@ -130,15 +130,21 @@ public final class TabletSelector {
         }
     }
 
-    /// A tablet without any version can have buffered deltas.
+    /// A tablet without any version can have buffered deltas, which only some of its replicas have.
     private void addViewPartition(PartitionSnapshot partition, ViewSnapshot view) {
         BitSet buckets = bucketsByCount.computeIfAbsent(
                 partition.descriptor().bucketCount(), count -> selectBuckets(count, BucketFunction::scaleHash));
         for (int bucket = buckets.nextSetBit(0); bucket >= 0; bucket = buckets.nextSetBit(bucket + 1)) {
             long version = partition.tabletVersions()[bucket];
-            if (version > 0 || view.hasBufferedDeltas()) {
-                targets.add(createTarget(
-                                partition.descriptor().tablets().get(bucket), version, /* excludesOwnBucket= */ false)
+            TabletDescriptor tablet = partition.descriptor().tablets().get(bucket);
+            if (view.hasBufferedDeltas()) {
+                List<NodeId> nodeIds = tablet.listBufferingNodeIds();
+                List<NodeId> chosenIds =
+                        replicaNumber == null ? nodeIds : List.of(nodeIds.get(replicaNumber % nodeIds.size()));
+                targets.add(new ScanTarget(tableId, tablet.id(), version, chosenIds, /* excludesOwnBucket= */ false)
+                        .withViewSnapshot(view));
+            } else if (version > 0) {
+                targets.add(createTarget(tablet, version, /* excludesOwnBucket= */ false)
                         .withViewSnapshot(view));
             }
         }

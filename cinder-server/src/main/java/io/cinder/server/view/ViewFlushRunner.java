@@ -41,7 +41,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 
 /// Runs the leader's [RunViewFlush] requests, and this node's parts of those that others run. It belongs to the event
 /// loop.
@@ -134,8 +133,7 @@ public final class ViewFlushRunner {
     private CompletableFuture<Source> findSource(TabletDescriptor tablet, ViewSnapshot deltas) {
         var result = new CompletableFuture<Source>();
         List<Source> incomplete = new ArrayList<>();
-        List<CompletableFuture<Void>> probes = Stream.concat(
-                        tablet.replicaNodeIds().stream(), tablet.incomingNodeIds().stream())
+        List<CompletableFuture<Void>> probes = tablet.listDeltaReceiverIds().stream()
                 .map(nodeId -> callNode(nodeId, new ProbeViewBuffer(tablet.id(), deltas), PROBE_TIMEOUT)
                         .thenAccept(state -> {
                             var source = new Source(tablet.id(), nodeId, state);

@@ -1,5 +1,6 @@
 package io.cinder.storage.publish;
 
+import com.google.common.collect.Iterables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
@@ -12,11 +13,13 @@ import io.cinder.storage.checkpoint.DurableState;
 import io.cinder.storage.replica.PendingStore;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.ReplicaStore;
+import io.cinder.storage.view.ViewBuffers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +35,7 @@ public final class HeartbeatSender {
     private final NodeContext context;
     private final ReplicaStore replicas;
     private final PendingStore pending;
+    private final ViewBuffers viewBuffers;
 
     private final Consumer<Heartbeat.Response> onResponse;
     private final Consumer<CinderException> onFenced;
@@ -49,11 +53,13 @@ public final class HeartbeatSender {
             NodeContext context,
             ReplicaStore replicas,
             PendingStore pending,
+            ViewBuffers viewBuffers,
             Consumer<Heartbeat.Response> onResponse,
             Consumer<CinderException> onFenced) {
         this.context = context;
         this.replicas = replicas;
         this.pending = pending;
+        this.viewBuffers = viewBuffers;
         this.onResponse = onResponse;
         this.onFenced = onFenced;
         this.sizes = new SizeReporter(replicas);
@@ -92,7 +98,11 @@ public final class HeartbeatSender {
     /// A gap counts at once, because a failing disk writes no checkpoint. It ends only when its repair is durable.
     private Map<TabletId, Long> collectGaps(DurableState durable) {
         Map<TabletId, Long> gaps = new LinkedHashMap<>(durable.gaps());
-        for (Replica replica : replicas.getReplicasWithGaps()) {
+        List<Replica> viewReplicas = viewBuffers.listTabletsWithHoles().stream()
+                .map(replicas::findReplica)
+                .filter(Objects::nonNull)
+                .toList();
+        for (Replica replica : Iterables.concat(replicas.getReplicasWithGaps(), viewReplicas)) {
             gaps.merge(replica.getTabletId(), replica.getContiguousVersion(), Math::min);
         }
         return gaps;

@@ -99,10 +99,13 @@ public final class BufferSnapshot {
     }
 
     private Iterator<Slice> copySlices(Generation generation, long @Nullable [] hashes, LongConsumer setSizeBytes) {
+        // A read of all slices would gain nothing from adding deltas only for itself.
+        if (hashes == null) {
+            generation.applyDeltas(snapshot.position());
+        }
         Iterator<Long> remainingHashes = (hashes != null
                         ? ImmutableSet.copyOf(Longs.asList(hashes))
-                        : generation.readSlices(
-                                snapshot.position(), _ -> false, slices -> List.copyOf(slices.getHashes())))
+                        : generation.inspectSlices(slices -> List.copyOf(slices.getHashes())))
                 .iterator();
         return Iterators.concat(new AbstractIterator<Iterator<Slice>>() {
             @Override
@@ -118,7 +121,7 @@ public final class BufferSnapshot {
     private List<Slice> copyNextSlices(
             Generation generation, Iterator<Long> remainingHashes, LongConsumer setSizeBytes) {
         Set<Long> hashes = new LinkedHashSet<>();
-        setSizeBytes.accept(generation.readSlices(snapshot.position(), _ -> false, slices -> {
+        setSizeBytes.accept(generation.inspectSlices(slices -> {
             long sizeBytes = 0;
             while (remainingHashes.hasNext() && sizeBytes < COPY_BYTES) {
                 long hash = remainingHashes.next();
@@ -206,7 +209,7 @@ public final class BufferSnapshot {
                     SliceSummary.summarizeGroups(
                             snapshot.repairCount(), snapshot.flushedPosition(), slices.getFirst(), keptCount));
             return selectGroups(
-                    new SliceSummary(snapshot.repairCount(), snapshot.flushedPosition(), slices.getFirst(), null));
+                    SliceSummary.ofAllGroups(snapshot.repairCount(), snapshot.flushedPosition(), slices.getFirst()));
         }
 
         /// @param summary null if the tablet has no rows with the hash
@@ -216,7 +219,9 @@ public final class BufferSnapshot {
             if (later.size() > MAX_COMBINED_GENERATION_COUNT) {
                 return Optional.empty();
             }
-            later.forEach(generation -> generation.applyDeltas(snapshot.position()));
+            if (layout.schema.hashColumnIds().isEmpty()) {
+                later.forEach(generation -> generation.applyDeltas(snapshot.position()));
+            }
             return readGenerations(summary, later, new ArrayList<>())
                     .map(groups -> new SliceDecoder(layout, groups.iterator(), MAX_RESULT_ROW_COUNT));
         }
@@ -236,7 +241,7 @@ public final class BufferSnapshot {
             }
             SliceSummary stored = summary != null
                     ? summary
-                    : new SliceSummary(0, 0, new Slice(layout, hash, buffered.getFirst().prefix, 0), null);
+                    : SliceSummary.ofAllGroups(0, 0, buffered.getFirst().createEmpty(0));
             if (!slices.stream().allMatch(stored::canCombine)) {
                 return Optional.empty();
             }

@@ -32,7 +32,7 @@ final class CommitPoller {
     private int coordinatorNumber;
     private boolean isPolling;
 
-    /// @param onDropped gets a buffer whose tablet is in no current view partition
+    /// @param onDropped gets a buffer whose tablet was dropped, or has other replicas for its deltas
     CommitPoller(NodeContext context, Consumer<TabletBuffer> onDropped, Runnable onCommits) {
         this.context = context;
         this.onDropped = onDropped;
@@ -118,6 +118,7 @@ final class CommitPoller {
         return new ReadViewCommits(
                 context.coordinator().getPositionTracker().getClusterId(),
                 context.clusterEpoch(),
+                context.incarnation().nodeId(),
                 buffers.stream()
                         .map(buffer -> new ReadViewCommits.Cursor(buffer.tabletId, buffer.getKnownPosition()))
                         .toList());

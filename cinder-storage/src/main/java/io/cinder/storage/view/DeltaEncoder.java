@@ -172,7 +172,7 @@ public final class DeltaEncoder {
             offset = words.length > 1 ? DeltaLayout.writeWord(bytes, offset, secondWords[row]) : offset;
             offset = words.length > 2 ? writeFurtherWords(words, row, offset) : offset;
         }
-        long length = offset - startOffset - DeltaLayout.RUN_HEADER_BYTES;
+        long length = (long) offset - startOffset - DeltaLayout.RUN_HEADER_BYTES;
         Words.writeWord(bytes, startOffset + Integer.BYTES, length << Integer.SIZE);
         Words.writeWord(bytes, startOffset, hashes[runRows[run]]);
         return offset;

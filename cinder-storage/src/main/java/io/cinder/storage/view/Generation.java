@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -14,14 +15,15 @@ import org.jspecify.annotations.Nullable;
 /// The committed deltas of one tablet between two flushes, and their totals.
 ///
 /// The event loop appends deltas and forgets old ones, and never waits. Workers add them to the totals, and read those.
-/// To read an earlier position, a worker subtracts the later deltas from the slices that it needs, and then adds them
-/// again.
+/// To read another position, a worker adds or subtracts the deltas in between, only in the slices that it needs, and
+/// then undoes that. So a query does not wait for the rows of other slices.
 final class Generation {
     /// The position after which its commits start.
     final long start;
 
-    /// Guards the totals of all generations of the tablet.
-    private final Object lock;
+    /// Guards the totals of all generations of the tablet. It is fair, so a reader waits for one delta and not for
+    /// all.
+    private final Lock lock;
 
     private final SliceMap slices;
     private final ConcurrentNavigableMap<Long, ByteBuffer> deltasByPosition = new ConcurrentSkipListMap<>();
@@ -30,7 +32,7 @@ final class Generation {
     private volatile long sizeBytes;
     private volatile boolean isInvalid;
 
-    Generation(DeltaLayout layout, long start, Object lock) {
+    Generation(DeltaLayout layout, long start, Lock lock) {
         this.start = start;
         this.lock = lock;
         slices = new SliceMap(layout);
@@ -72,16 +74,16 @@ final class Generation {
 
     /// Adds the deltas through `position` to the totals. Others can read between two deltas.
     void applyDeltas(long position) {
-        while (!isInvalid) {
-            synchronized (lock) {
-                Map.Entry<Long, ByteBuffer> next = deltasByPosition.higherEntry(appliedPosition);
-                if (next == null || next.getKey() > position) {
-                    return;
-                }
-                addDelta(next.getValue(), 1, null);
-                appliedPosition = next.getKey();
-                sizeBytes = slices.getSizeBytes();
-            }
+        while (!isInvalid && inspectSlices(_ -> applyNextDelta(position))) {}
+    }
+
+    /// Calls `reader` under the lock, with the totals at any position.
+    <T extends @Nullable Object> T inspectSlices(Function<SliceMap, T> reader) {
+        lock.lock();
+        try {
+            return reader.apply(slices);
+        } finally {
+            lock.unlock();
         }
     }
 
@@ -90,22 +92,31 @@ final class Generation {
     ///
     /// Throws `VERSION_NOT_AVAILABLE` if a later delta is forgotten.
     <T extends @Nullable Object> T readSlices(long position, LongPredicate filter, Function<SliceMap, T> reader) {
-        applyDeltas(position);
-        synchronized (lock) {
-            List<ByteBuffer> laterDeltas = position < appliedPosition
-                    ? List.copyOf(deltasByPosition
-                            .subMap(position, false, appliedPosition, true)
-                            .values())
-                    : List.of();
+        return inspectSlices(_ -> {
+            int sign = position < appliedPosition ? -1 : 1;
+            List<ByteBuffer> deltas = List.copyOf(deltasByPosition
+                    .subMap(Math.min(position, appliedPosition), false, Math.max(position, appliedPosition), true)
+                    .values());
             checkReadable(position);
-            laterDeltas.reversed().forEach(delta -> addDelta(delta, -1, filter));
+            deltas.forEach(delta -> addDelta(delta, sign, filter));
             checkReadable(Long.MAX_VALUE);
             try {
                 return reader.apply(slices);
             } finally {
-                laterDeltas.forEach(delta -> addDelta(delta, 1, filter));
+                deltas.forEach(delta -> addDelta(delta, -sign, filter));
             }
+        });
+    }
+
+    private boolean applyNextDelta(long maxPosition) {
+        Map.Entry<Long, ByteBuffer> next = deltasByPosition.higherEntry(appliedPosition);
+        if (next == null || next.getKey() > maxPosition) {
+            return false;
         }
+        addDelta(next.getValue(), 1, null);
+        appliedPosition = next.getKey();
+        sizeBytes = slices.getSizeBytes();
+        return true;
     }
 
     private void checkReadable(long position) {

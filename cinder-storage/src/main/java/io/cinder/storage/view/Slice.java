@@ -59,6 +59,15 @@ final class Slice {
         hasUpperLimbs = original.hasUpperLimbs;
     }
 
+    /// Returns a slice with the same prefix.
+    Slice createEmpty(int expectedGroupCount) {
+        return new Slice(layout, hash, prefix, expectedGroupCount);
+    }
+
+    boolean containsKey(Slice other, int otherSlot) {
+        return isOccupied(findSlot(other, otherSlot));
+    }
+
     /// A slot is an offset into this array, which an insertion may replace.
     long[] getSlots() {
         return slots;

@@ -99,7 +99,7 @@ final class SliceMap {
                 if (DeltaLayout.getWordLength(firstByte) == 1) {
                     int length = firstByte >> 3;
                     long mask = ~(-1L << (Byte.SIZE * length));
-                    long isTwoWords = (Long.BYTES - 1 - length) >> 31;
+                    long isTwoWords = (Long.BYTES - 1L - length) >> 63;
                     rows[end + KEY] = Words.readWord(delta, offset + 1) & (mask | isTwoWords);
                     rows[end + KEY + 1] = (Words.readWord(delta, offset + 1 + Long.BYTES) & mask & isTwoWords)
                             | (length + 1L) << Slice.TAG_SHIFT;

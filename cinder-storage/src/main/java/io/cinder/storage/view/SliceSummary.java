@@ -1,75 +1,79 @@
 package io.cinder.storage.view;
 
 import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/// The highest groups of the stored rows of one slice, by each count and sum, with a bound on all others. Immutable.
+/// The highest groups of the stored rows of one slice, by each count and sum, with bounds on all others. Immutable.
+///
+/// A flush adds to the exact totals. Of the other groups, those to which it adds most get bounds of their own, as in
+/// the Space-Saving algorithm. So one large row does not raise the common bound, which stays a fraction of the top
+/// totals.
 ///
 /// @param repairCount with `flushedPosition`, identifies the rows of the tablet; see [ViewSnapshot]
 /// @param groups with exact totals
-/// @param omittedBounds by word, a value from 0 up that no omitted group's total exceeds; null if none is omitted
-record SliceSummary(long repairCount, long flushedPosition, Slice groups, long @Nullable [] omittedBounds) {
+/// @param boundedGroups further ones, with values that their totals do not exceed
+/// @param omittedBounds by word, a value from 0 up that the total of no other group exceeds; null if there is none
+record SliceSummary(
+        long repairCount, long flushedPosition, Slice groups, Slice boundedGroups, long @Nullable [] omittedBounds) {
     /// If totals follow Zipf's law, the bound starts at a sixth of the last total within a limit of 100.
     static final int KEPT_GROUPS_PER_RESULT = 6;
 
     static final int MIN_KEPT_COUNT = 100 * KEPT_GROUPS_PER_RESULT;
 
-    /// @param allGroups the summary does not share it
-    static SliceSummary summarizeGroups(long repairCount, long flushedPosition, Slice allGroups, int keptCount) {
-        DeltaLayout layout = allGroups.layout;
-        if (allGroups.getGroupCount() <= keptCount) {
-            return new SliceSummary(repairCount, flushedPosition, new Slice(allGroups), null);
-        }
-        long[] bounds = new long[layout.wordCount];
-        for (int column : layout.sumColumns) {
-            int word = layout.getFirstWord(column);
-            bounds[word] = Math.max(0, HighestValues.findThreshold(allGroups, word, keptCount + 1));
-        }
-        ImmutableIntArray.Builder builder = ImmutableIntArray.builder();
-        for (int slot = 0; slot < allGroups.getSlots().length; slot += allGroups.stride) {
-            boolean isKept = false;
-            for (int word = 0; word < bounds.length; word++) {
-                isKept |= allGroups.getTotal(slot, word) > bounds[word];
-            }
-            if (isKept) {
-                builder.add(slot);
-            }
-        }
-        ImmutableIntArray keptSlots = builder.build();
-        var kept = new Slice(layout, allGroups.hash, allGroups.prefix, keptSlots.length());
-        keptSlots.forEach(slot -> kept.addGroup(allGroups, slot));
-        return new SliceSummary(repairCount, flushedPosition, kept, bounds);
+    private static final int BOUNDED_COUNT = MIN_KEPT_COUNT / 2;
+
+    /// @param bounds see [SliceSummary#omittedBounds], but all 0 if no group is omitted
+    private record Highest(Slice groups, long[] bounds) {}
+
+    static SliceSummary ofAllGroups(long repairCount, long flushedPosition, Slice allGroups) {
+        return new SliceSummary(repairCount, flushedPosition, allGroups, allGroups.createEmpty(0), null);
     }
 
-    /// Returns the summary after the flush of a generation with the groups `added`, if any. The most that it adds
-    /// to an omitted group raises the bounds.
+    static SliceSummary summarizeGroups(long repairCount, long flushedPosition, Slice allGroups, int keptCount) {
+        if (allGroups.getGroupCount() <= keptCount) {
+            return ofAllGroups(repairCount, flushedPosition, allGroups);
+        }
+        Highest kept = selectHighest(allGroups, keptCount);
+        return new SliceSummary(repairCount, flushedPosition, kept.groups(), allGroups.createEmpty(0), kept.bounds());
+    }
+
+    long getSizeBytes() {
+        return groups.getSizeBytes() + boundedGroups.getSizeBytes();
+    }
+
+    /// Returns the summary after the flush of a generation with the groups `added`, if any.
     SliceSummary addGeneration(long endPosition, @Nullable Slice added) {
         if (added == null) {
-            return new SliceSummary(repairCount, endPosition, groups, omittedBounds);
-        }
-        var merged = new Slice(groups);
-        long[] maxAdded = new long[groups.layout.wordCount];
-        for (int slot = 0; slot < added.getSlots().length; slot += added.stride) {
-            if (!added.isOccupied(slot)) {
-                continue;
-            }
-            if (omittedBounds == null || groups.isOccupied(groups.findSlot(added, slot))) {
-                merged.addGroup(added, slot);
-            } else {
-                for (int word = 0; word < maxAdded.length; word++) {
-                    maxAdded[word] = Math.max(maxAdded[word], added.getTotal(slot, word));
-                }
-            }
+            return new SliceSummary(repairCount, endPosition, groups, boundedGroups, omittedBounds);
         }
         if (omittedBounds == null) {
+            var merged = new Slice(added);
+            forEachSlot(groups, slot -> merged.addGroup(groups, slot));
             return summarizeGroups(repairCount, endPosition, merged, MIN_KEPT_COUNT);
         }
-        for (int word = 0; word < maxAdded.length; word++) {
-            maxAdded[word] = Math.min(DeltaLayout.MAX_WORD << 3, maxAdded[word] + omittedBounds[word]);
+        long[] oldBounds = omittedBounds;
+        Slice bounded = addToExistingGroups(boundedGroups, added);
+        Highest mostAdded = selectHighest(added, 2 * MIN_KEPT_COUNT);
+        forEachSlot(mostAdded.groups(), slot -> {
+            if (!groups.containsKey(mostAdded.groups(), slot) && !boundedGroups.containsKey(mostAdded.groups(), slot)) {
+                bounded.addTotals(bounded.addGroup(mostAdded.groups(), slot), oldBounds, 0);
+            }
+        });
+        Highest keptBounded = selectHighest(bounded, BOUNDED_COUNT);
+        long[] bounds = new long[oldBounds.length];
+        Arrays.setAll(
+                bounds,
+                word -> Math.max(
+                        keptBounded.bounds()[word], oldBounds[word] + mostAdded.bounds()[word]));
+        if (Longs.max(bounds) >= DeltaLayout.MAX_WORD) {
+            throw DeltaLayout.createOverflow();
         }
-        return new SliceSummary(repairCount, endPosition, merged, maxAdded);
+        return new SliceSummary(
+                repairCount, endPosition, addToExistingGroups(groups, added), keptBounded.groups(), bounds);
     }
 
     /// Returns whether `slices`, which have this summary's hash, are at most one that it can be combined with.
@@ -77,5 +81,44 @@ record SliceSummary(long repairCount, long flushedPosition, Slice groups, long @
         return slices.size() <= 1
                 && slices.stream()
                         .allMatch(slice -> !slice.hasUpperLimbs() && Arrays.equals(slice.prefix, groups.prefix));
+    }
+
+    private static Slice addToExistingGroups(Slice existing, Slice added) {
+        var sums = new Slice(existing);
+        forEachSlot(
+                sums,
+                slot -> sums.addTotals(slot, added.getSlots(), added.findSlot(sums, slot) + Slice.KEY_WORD_COUNT));
+        return sums;
+    }
+
+    /// Returns the groups with a positive total among the `count` highest of some word.
+    private static Highest selectHighest(Slice slice, int count) {
+        long[] bounds = new long[slice.layout.wordCount];
+        for (int column : slice.layout.sumColumns) {
+            int word = slice.layout.getFirstWord(column);
+            bounds[word] = Math.max(0, HighestValues.findThreshold(slice, word, count + 1));
+        }
+        ImmutableIntArray.Builder builder = ImmutableIntArray.builder();
+        for (int slot = 0; slot < slice.getSlots().length; slot += slice.stride) {
+            boolean isKept = false;
+            for (int word = 0; word < bounds.length; word++) {
+                isKept |= slice.getTotal(slot, word) > bounds[word];
+            }
+            if (isKept) {
+                builder.add(slot);
+            }
+        }
+        ImmutableIntArray keptSlots = builder.build();
+        Slice kept = slice.createEmpty(keptSlots.length());
+        keptSlots.forEach(slot -> kept.addGroup(slice, slot));
+        return new Highest(kept, bounds);
+    }
+
+    private static void forEachSlot(Slice slice, IntConsumer visitor) {
+        for (int slot = 0; slot < slice.getSlots().length; slot += slice.stride) {
+            if (slice.isOccupied(slot)) {
+                visitor.accept(slot);
+            }
+        }
     }
 }

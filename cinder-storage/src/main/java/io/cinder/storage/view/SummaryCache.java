@@ -73,8 +73,7 @@ final class SummaryCache {
         }
         summaries.put(key, summary);
         hashesByTablet.put(tabletId, key.hash());
-        memory.forceAddBytes(summary.groups().getSizeBytes()
-                - (old == null ? 0 : old.groups().getSizeBytes()));
+        memory.forceAddBytes(summary.getSizeBytes() - (old == null ? 0 : old.getSizeBytes()));
         while (memory.getSizeBytes() > capacityBytes) {
             removeSummary(summaries.firstEntry().getKey());
         }
@@ -89,9 +88,9 @@ final class SummaryCache {
     ///
     /// @param startPosition the tablet has no delta between this position and `generation`
     void addGeneration(TabletId tabletId, long startPosition, Generation generation, long endPosition) {
+        generation.applyDeltas(endPosition);
         if (startPosition == 0) {
-            for (long hash :
-                    generation.readSlices(endPosition, _ -> false, slices -> List.copyOf(slices.getHashes()))) {
+            for (long hash : generation.inspectSlices(slices -> List.copyOf(slices.getHashes()))) {
                 List<Slice> added = getSlices(generation, endPosition, hash);
                 Slice slice = added.getFirst();
                 // The stored rows of a smaller slice are quick to read.
@@ -122,7 +121,7 @@ final class SummaryCache {
     }
 
     private void removeSummary(Key key) {
-        memory.forceAddBytes(-requireNonNull(summaries.remove(key)).groups().getSizeBytes());
+        memory.forceAddBytes(-requireNonNull(summaries.remove(key)).getSizeBytes());
         hashesByTablet.remove(key.tabletId(), key.hash());
     }
 }

@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /// What one replica knows of the buffered deltas of its tablet. It belongs to the event loop.
 ///
@@ -34,7 +36,7 @@ final class TabletBuffer {
     private final Scheduler scheduler;
     private final DeltaStore deltas;
     private final SummaryCache summaries;
-    private final Object totalsLock = new Object();
+    private final Lock totalsLock = new ReentrantLock(/* fair= */ true);
     private final List<Generation> generations = new ArrayList<>();
 
     /// The commits from the first whose delta has not arrived.

@@ -40,7 +40,10 @@ final class TopGroupsSelector {
     Slice selectGroups() {
         Slice stored = summary.groups();
         long[] omittedBounds = summary.omittedBounds();
-        addStoredCandidates(stored, omittedBounds == null ? 0 : omittedBounds[word]);
+        storedBound = omittedBounds == null ? 0 : omittedBounds[word];
+        long minStoredTotal = HighestValues.findThreshold(stored, word, limit) / 2;
+        addStoredCandidates(stored, minStoredTotal);
+        addStoredCandidates(summary.boundedGroups(), minStoredTotal);
         generations.forEach(this::addBufferedCandidates);
         long threshold = highest.getLowest();
         if (threshold > storedBound && threshold > maxUnknownTotal) {
@@ -62,9 +65,7 @@ final class TopGroupsSelector {
         return result;
     }
 
-    private void addStoredCandidates(Slice stored, long omittedBound) {
-        long minTotal = HighestValues.findThreshold(stored, word, limit) / 2;
-        storedBound = omittedBound;
+    private void addStoredCandidates(Slice stored, long minTotal) {
         for (int slot = 0; slot < stored.getSlots().length; slot += stored.stride) {
             if (!stored.isOccupied(slot)) {
                 continue;
@@ -101,14 +102,16 @@ final class TopGroupsSelector {
     }
 
     private void addCandidate(Slice source, int sourceSlot) {
-        if (candidates.isOccupied(candidates.findSlot(source, sourceSlot))) {
+        if (candidates.containsKey(source, sourceSlot)) {
             return;
         }
         Slice stored = summary.groups();
         int storedSlot = stored.findSlot(source, sourceSlot);
         long[] omittedBounds = summary.omittedBounds();
         if (omittedBounds != null && !stored.isOccupied(storedSlot)) {
-            long maxTotal = omittedBounds[word];
+            Slice bounded = summary.boundedGroups();
+            int boundedSlot = bounded.findSlot(source, sourceSlot);
+            long maxTotal = bounded.isOccupied(boundedSlot) ? bounded.getTotal(boundedSlot, word) : omittedBounds[word];
             for (Slice slice : generations) {
                 maxTotal += slice.getTotal(slice.findSlot(source, sourceSlot), word);
             }
@@ -134,7 +137,6 @@ final class TopGroupsSelector {
     }
 
     private Slice createSlice(int expectedGroupCount) {
-        Slice stored = summary.groups();
-        return new Slice(stored.layout, stored.hash, stored.prefix, expectedGroupCount);
+        return summary.groups().createEmpty(expectedGroupCount);
     }
 }

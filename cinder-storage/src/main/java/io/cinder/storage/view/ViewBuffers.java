@@ -128,6 +128,14 @@ public final class ViewBuffers {
         return result;
     }
 
+    /// Returns the tablets whose replicas have a hole. Their peers must not be stopped before it is flushed.
+    public List<TabletId> listTabletsWithHoles() {
+        return buffers.values().stream()
+                .filter(buffer -> buffer.findHole().isPresent())
+                .map(buffer -> buffer.tabletId)
+                .toList();
+    }
+
     /// Releases what a removed replica has in memory.
     public void removeTablet(TabletId tabletId) {
         removeBuffer(tabletId);
@@ -286,8 +294,7 @@ public final class ViewBuffers {
         return pool.getUsedBytes() > pool.getLimitBytes();
     }
 
-    /// Gives up first what only earlier snapshots need, then the largest buffers, and then the oldest pending
-    /// deltas.
+    /// Gives up what is unlikely to be needed, then the largest buffers, and then the oldest pending deltas.
     private void limitMemory() {
         chargeTotals();
         if (isOverLimit()) {

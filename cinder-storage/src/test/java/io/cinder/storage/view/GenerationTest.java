@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +64,7 @@ class GenerationTest {
 
     private final SummaryCache summaries =
             new SummaryCache(new MemoryBudget(new MemoryPolicy(1L << 30)).getPool(MemoryShare.VIEW_BUFFER), 1L << 26);
-    private final Object lock = new Object();
+    private final Lock lock = new ReentrantLock();
 
     /// The delta at each position, from 1 on.
     private final List<ColumnBatch> deltas = new ArrayList<>();
@@ -133,6 +135,7 @@ class GenerationTest {
             appendDelta(generations.getLast(), random, 2_000, drawAmount);
             for (int count = 0; count < 6; count++) {
                 long flushedPosition = generations.get(random.nextInt(generations.size())).start;
+                generations.getLast().applyDeltas(deltas.size() - random.nextInt(4));
                 hitCount +=
                         checkTopGroups(random, (int) flushedPosition, deltas.size() - random.nextInt(2), generations)
                                 ? 1
