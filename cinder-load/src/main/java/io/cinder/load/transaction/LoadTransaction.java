@@ -240,12 +240,13 @@ public final class LoadTransaction {
         runningRounds.add(round);
         CompletableFuture<List<Acknowledgement>> result =
                 round.start().whenComplete((_, _) -> runningRounds.remove(round));
-        viewDeltas.addDeltas(batches);
-        return confirmsParts
-                ? viewDeltas
-                        .sendDeltas(tableId -> getRouter(tableId).getLayoutVersion())
-                        .thenCompose(_ -> result)
-                : result;
+        if (!confirmsParts) {
+            viewDeltas.addDeltas(batches);
+            return result;
+        }
+        return viewDeltas
+                .finishDeltas(batches, tableId -> getRouter(tableId).getLayoutVersion())
+                .thenCompose(_ -> result);
     }
 
     private Duration getConfirmationTimeout() {

@@ -1,18 +1,18 @@
 package io.cinder.load.transaction;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.metadata.MetadataClient;
-import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
+import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Empty;
@@ -34,8 +34,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Collects the deltas that one transaction's segments carry, and sends them to the replicas of their materialized
-/// views beside the last write, in one message per node. It belongs to the event loop.
+/// Sends the deltas that one transaction's segments carry to the replicas of their materialized views, in one message
+/// per node. A large load sends some early, so that its commit does not queue behind them. It belongs to the event
+/// loop.
 ///
 /// It waits for no replica and never fails the load. Without deltas, the commit leaves gaps in the views.
 final class ViewDeltaSender {
@@ -43,6 +44,9 @@ final class ViewDeltaSender {
 
     /// The deltas of about 200 MB of CSV. A larger load leaves gaps.
     private static final long MAX_SIZE_BYTES = 32 << 20;
+
+    /// Each round costs a message to every node of the views.
+    private static final long MIN_EARLY_BYTES = 2 << 20;
 
     private static final class ViewWrite {
         final TableId baseTableId;
@@ -56,37 +60,36 @@ final class ViewDeltaSender {
         ViewWrite(TableId baseTableId) {
             this.baseTableId = baseTableId;
         }
+
+        ListMultimap<Integer, ByteBuffer> getBuckets(long partitionKey) {
+            return deltas.computeIfAbsent(
+                    partitionKey,
+                    _ -> MultimapBuilder.treeKeys().arrayListValues().build());
+        }
     }
+
+    /// @param bufferCount of those of the tablet's bucket
+    private record Sent(int partCount, int bufferCount) {}
 
     private final TransactionContext context;
     private final TransactionId transactionId;
     private final Map<TableId, ViewWrite> views = new TreeMap<>();
+    private final Map<TabletId, Sent> sentByTablet = new HashMap<>();
     private @Nullable MemoryReservation memory;
+    private long unsentBytes;
+    private long firstSendNanos;
     private boolean isClosed;
-    private long sendNanos;
 
     ViewDeltaSender(TransactionContext context, TransactionId transactionId) {
         this.context = context;
         this.transactionId = transactionId;
     }
 
+    /// Takes the deltas of a write that is not the last one.
     void addDeltas(List<TableSegments> batches) {
-        long sizeBytes = 0;
-        for (TableSegments batch : isClosed ? List.<TableSegments>of() : batches) {
-            for (EncodedSegment baseSegment : batch.segments()) {
-                for (EncodedSegment.ViewDelta delta : baseSegment.viewDeltas()) {
-                    sizeBytes += addDelta(batch, delta);
-                }
-            }
-            // A view's filter can leave a partition without any delta, which the load still covers.
-            for (ViewWrite view : views.values()) {
-                if (view.baseTableId.equals(batch.tableId())) {
-                    batch.segments().forEach(segment -> getBuckets(view, segment.partitionKey()));
-                }
-            }
-        }
-        if (sizeBytes > 0) {
-            reserveMemory(sizeBytes);
+        collectDeltas(batches);
+        if (!isClosed && unsentBytes >= MIN_EARLY_BYTES && !haveEarlyPartsAged()) {
+            sendMessages(/* isLast= */ false);
         }
     }
 
@@ -94,7 +97,8 @@ final class ViewDeltaSender {
     /// first.
     ///
     /// @param getLayoutVersion returns that of a base table, which includes those of its views
-    CompletableFuture<?> sendDeltas(ToLongFunction<TableId> getLayoutVersion) {
+    CompletableFuture<?> finishDeltas(List<TableSegments> lastBatches, ToLongFunction<TableId> getLayoutVersion) {
+        collectDeltas(lastBatches);
         if (isClosed || views.isEmpty()) {
             return CompletableFuture.allOf();
         }
@@ -113,7 +117,11 @@ final class ViewDeltaSender {
                         List.copyOf(views.keySet()), context.config().coordinatorTimeout());
         // An outdated placement is harmless: replicas fetch what they miss, and the commit checks the partitions.
         return refresh.handle((_, _) -> {
-            sendMessages();
+            if (!isCached || haveEarlyPartsAged()) {
+                sentByTablet.clear();
+            }
+            sendMessages(/* isLast= */ true);
+            views.values().forEach(view -> view.deltas.clear());
             releaseMemory();
             return Empty.INSTANCE;
         });
@@ -128,8 +136,7 @@ final class ViewDeltaSender {
     /// Returns null if the commit of `writes` has no deltas.
     @Nullable
     ViewDeltas createDeltas(List<TableWrite> writes) {
-        if (views.isEmpty()
-                || context.getScheduler().getNanoTime() - sendNanos > SendViewDeltas.MAX_COMMIT_DELAY.toNanos()) {
+        if (views.isEmpty() || getAgeNanos() > SendViewDeltas.MAX_COMMIT_DELAY.toNanos()) {
             return null;
         }
         Map<TableId, Long> rowCounts = new HashMap<>();
@@ -142,19 +149,45 @@ final class ViewDeltaSender {
                 .toList());
     }
 
-    private long addDelta(TableSegments batch, EncodedSegment.ViewDelta delta) {
-        ViewWrite view = views.computeIfAbsent(delta.viewId(), _ -> new ViewWrite(batch.tableId()));
+    /// A slow load sends all its deltas again at its end, so that they do not expire on the replicas.
+    private boolean haveEarlyPartsAged() {
+        return !sentByTablet.isEmpty() && getAgeNanos() > SendViewDeltas.MAX_COMMIT_DELAY.toNanos() / 4;
+    }
+
+    private long getAgeNanos() {
+        return context.getScheduler().getNanoTime() - firstSendNanos;
+    }
+
+    private void collectDeltas(List<TableSegments> batches) {
+        long sizeBytes = 0;
+        for (TableSegments batch : isClosed ? List.<TableSegments>of() : batches) {
+            for (EncodedSegment baseSegment : batch.segments()) {
+                for (EncodedSegment.ViewDelta delta : baseSegment.viewDeltas()) {
+                    sizeBytes += collectDelta(batch.tableId(), delta);
+                }
+            }
+            // A view's filter can leave a partition without any delta, which the load still covers.
+            for (ViewWrite view : views.values()) {
+                if (view.baseTableId.equals(batch.tableId())) {
+                    batch.segments().forEach(segment -> view.getBuckets(segment.partitionKey()));
+                }
+            }
+        }
+        if (sizeBytes > 0) {
+            unsentBytes += sizeBytes;
+            reserveMemory(sizeBytes);
+        }
+    }
+
+    private long collectDelta(TableId baseTableId, EncodedSegment.ViewDelta delta) {
+        ViewWrite view = views.computeIfAbsent(delta.viewId(), _ -> new ViewWrite(baseTableId));
         view.sourceRowCount += delta.sourceRowCount();
         long sizeBytes = 0;
         for (EncodedSegment rows : delta.segments()) {
-            getBuckets(view, rows.partitionKey()).put(rows.bucketIndex(), rows.bytes());
+            view.getBuckets(rows.partitionKey()).put(rows.bucketIndex(), rows.bytes());
             sizeBytes += rows.bytes().remaining();
         }
         return sizeBytes;
-    }
-
-    private static ListMultimap<Integer, ByteBuffer> getBuckets(ViewWrite view, long partitionKey) {
-        return view.deltas.computeIfAbsent(partitionKey, _ -> ArrayListMultimap.create());
     }
 
     private void reserveMemory(long sizeBytes) {
@@ -177,22 +210,15 @@ final class ViewDeltaSender {
         }
     }
 
-    private void sendMessages() {
+    private void sendMessages(boolean isLast) {
         NodeContext node = context.node();
-        sendNanos = context.getScheduler().getNanoTime();
+        firstSendNanos = sentByTablet.isEmpty() ? context.getScheduler().getNanoTime() : firstSendNanos;
+        unsentBytes = 0;
         ListMultimap<NodeId, SendViewDeltas.Delta> deltasByNode =
                 MultimapBuilder.linkedHashKeys().arrayListValues().build();
-        views.forEach((viewId, view) -> {
-            node.metadata()
-                    .findCachedTable(viewId)
-                    .ifPresent(table -> view.deltas.forEach((key, buckets) -> {
-                        PartitionSnapshot partition = table.partitions().get(key);
-                        if (partition != null) {
-                            view.sentPartitions.add(routeDeltas(partition.descriptor(), buckets, deltasByNode));
-                        }
-                    }));
-            view.deltas.clear();
-        });
+        views.forEach((viewId, view) -> node.metadata()
+                .findCachedTable(viewId)
+                .ifPresent(table -> routeView(view, table, isLast, deltasByNode)));
         for (NodeId nodeId : deltasByNode.keySet()) {
             node.metadata()
                     .findCachedNode(nodeId)
@@ -204,19 +230,40 @@ final class ViewDeltaSender {
         }
     }
 
-    private ViewDeltas.Partition routeDeltas(
-            PartitionDescriptor partition,
-            ListMultimap<Integer, ByteBuffer> deltasByBucket,
+    private void routeView(
+            ViewWrite view,
+            TableSnapshot table,
+            boolean isLast,
             ListMultimap<NodeId, SendViewDeltas.Delta> deltasByNode) {
-        var buckets = new BitSet();
-        for (int bucket : deltasByBucket.keySet()) {
-            buckets.set(bucket);
-            TabletDescriptor tablet = partition.tablets().get(bucket);
-            var delta = new SendViewDeltas.Delta(
-                    tablet.id(), transactionId, concatenateBuffers(deltasByBucket.get(bucket)));
-            tablet.listDeltaReceiverIds().forEach(nodeId -> deltasByNode.put(nodeId, delta));
-        }
-        return new ViewDeltas.Partition(partition.id(), buckets);
+        view.deltas.forEach((key, buffersByBucket) -> {
+            PartitionSnapshot partition = table.partitions().get(key);
+            if (partition == null) {
+                return;
+            }
+            var buckets = new BitSet();
+            for (int bucket : buffersByBucket.keySet()) {
+                buckets.set(bucket);
+                TabletDescriptor tablet = partition.descriptor().tablets().get(bucket);
+                SendViewDeltas.Delta part = takeNextPart(tablet.id(), buffersByBucket.get(bucket), isLast);
+                tablet.listDeltaReceiverIds().forEach(nodeId -> deltasByNode.put(nodeId, part));
+            }
+            if (isLast) {
+                view.sentPartitions.add(
+                        new ViewDeltas.Partition(partition.descriptor().id(), buckets));
+            }
+        });
+    }
+
+    private SendViewDeltas.Delta takeNextPart(TabletId tabletId, List<ByteBuffer> buffers, boolean isLast) {
+        Sent sent = sentByTablet.getOrDefault(tabletId, new Sent(0, 0));
+        sentByTablet.put(tabletId, new Sent(sent.partCount() + 1, buffers.size()));
+        List<ByteBuffer> unsent = buffers.subList(sent.bufferCount(), buffers.size());
+        return new SendViewDeltas.Delta(
+                tabletId,
+                transactionId,
+                sent.partCount(),
+                isLast,
+                unsent.size() == 1 ? unsent.getFirst() : concatenateBuffers(unsent));
     }
 
     private static ByteBuffer concatenateBuffers(List<ByteBuffer> parts) {

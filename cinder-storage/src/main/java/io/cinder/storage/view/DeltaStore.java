@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /// The deltas that a node has received: *pending* ones until their commit is known, and recent committed ones, for
 /// earlier snapshots and for peers. It belongs to the event loop.
@@ -34,7 +35,36 @@ final class DeltaStore {
 
     private record Key(TabletId tabletId, TransactionId transactionId) {}
 
-    private record Pending(ByteBuffer rows, long arrivalNanos) {}
+    private static final class Pending {
+        final Map<Integer, ByteBuffer> partsByIndex = new TreeMap<>();
+        final long arrivalNanos;
+
+        /// Unknown until the last part has arrived.
+        int partCount = Integer.MAX_VALUE;
+
+        Pending(long arrivalNanos) {
+            this.arrivalNanos = arrivalNanos;
+        }
+
+        boolean isComplete() {
+            return partsByIndex.size() == partCount;
+        }
+
+        int countBytes() {
+            int sizeBytes = 0;
+            for (ByteBuffer part : partsByIndex.values()) {
+                sizeBytes += part.remaining();
+            }
+            return sizeBytes;
+        }
+
+        /// Appends the parts to `target`, and returns that range of it.
+        ByteBuffer copyRows(ByteBuffer target) {
+            ByteBuffer copy = target.slice(target.position(), countBytes());
+            partsByIndex.values().forEach(part -> target.put(part.duplicate()));
+            return copy;
+        }
+    }
 
     private record Committed(ByteBuffer rows, long commitNanos, Generation generation, long position) {}
 
@@ -71,31 +101,52 @@ final class DeltaStore {
 
     void addDelta(SendViewDeltas.Delta delta) {
         var key = new Key(delta.tabletId(), delta.transactionId());
-        if (!pending.containsKey(key) && !committed.containsKey(key)) {
-            ByteBuffer rows = delta.rows();
-            memory.forceAddBytes(getSizeBytes(rows));
-            pending.put(key, new Pending(rows, scheduler.getNanoTime()));
+        if (isComplete(delta.tabletId(), delta.transactionId()) || committed.containsKey(key)) {
+            return;
+        }
+        if (delta.partIndex() == 0 && delta.isLast()) {
+            discardDelta(delta.tabletId(), delta.transactionId());
+        }
+        Pending parts = pending.computeIfAbsent(key, _ -> {
             pendingCounts.add(delta.tabletId());
+            memory.forceAddBytes(OVERHEAD_BYTES);
+            return new Pending(scheduler.getNanoTime());
+        });
+        if (parts.partsByIndex.putIfAbsent(delta.partIndex(), delta.rows()) == null) {
+            memory.forceAddBytes(delta.rows().remaining());
+        }
+        if (delta.isLast()) {
+            parts.partCount = delta.partIndex() + 1;
         }
     }
 
-    boolean isPending(TabletId tabletId, TransactionId transactionId) {
-        return pending.containsKey(new Key(tabletId, transactionId));
+    /// Returns whether the delta is pending, with all its parts.
+    boolean isComplete(TabletId tabletId, TransactionId transactionId) {
+        Pending parts = pending.get(new Key(tabletId, transactionId));
+        return parts != null && parts.isComplete();
     }
 
+    /// Returns a complete delta, as one part.
     Optional<SendViewDeltas.Delta> findDelta(TabletId tabletId, TransactionId transactionId) {
         var key = new Key(tabletId, transactionId);
         return Optional.ofNullable(pending.get(key))
-                .map(Pending::rows)
+                .filter(Pending::isComplete)
+                .map(parts -> parts.copyRows(ByteBuffer.allocate(parts.countBytes())))
                 .or(() -> Optional.ofNullable(committed.get(key)).map(Committed::rows))
-                .map(rows -> new SendViewDeltas.Delta(tabletId, transactionId, rows.duplicate()));
+                .map(rows ->
+                        new SendViewDeltas.Delta(tabletId, transactionId, 0, /* isLast= */ true, rows.duplicate()));
     }
 
-    /// Appends a pending delta to `generation`.
+    /// Appends a complete pending delta to `generation`.
     void commitDelta(TabletId tabletId, ReadViewCommits.Commit commit, Generation generation) {
         var key = new Key(tabletId, commit.transactionId());
-        ByteBuffer rows = copyToChunk(requireNonNull(pending.remove(key)).rows());
+        Pending parts = requireNonNull(pending.remove(key));
         pendingCounts.remove(tabletId);
+        int paddedBytes = parts.countBytes() + DeltaLayout.PADDING_BYTES;
+        if (chunk.remaining() < paddedBytes) {
+            chunk = ByteBuffer.allocate((int) Math.max(paddedBytes, Math.min(committedBytes, maxChunkBytes)));
+        }
+        ByteBuffer rows = parts.copyRows(chunk);
         generation.appendDelta(commit.position(), rows);
         committed.put(key, new Committed(rows, scheduler.getNanoTime(), generation, commit.position()));
         committedBytes += getSizeBytes(rows);
@@ -106,7 +157,7 @@ final class DeltaStore {
         Pending removed = pending.remove(new Key(tabletId, transactionId));
         if (removed != null) {
             pendingCounts.remove(tabletId);
-            memory.forceAddBytes(-getSizeBytes(removed.rows()));
+            memory.forceAddBytes(-((long) OVERHEAD_BYTES + removed.countBytes()));
         }
     }
 
@@ -121,7 +172,7 @@ final class DeltaStore {
 
     void expirePendingDeltas(Duration retention) {
         while (!pending.isEmpty()
-                && scheduler.getNanoTime() - pending.firstEntry().getValue().arrivalNanos() >= retention.toNanos()) {
+                && scheduler.getNanoTime() - pending.firstEntry().getValue().arrivalNanos >= retention.toNanos()) {
             discardOldestPending();
         }
     }
@@ -141,16 +192,6 @@ final class DeltaStore {
             memory.forceAddBytes(-getSizeBytes(oldest.rows()));
         }
         chunk = ByteBuffer.allocate(0);
-    }
-
-    private ByteBuffer copyToChunk(ByteBuffer rows) {
-        int paddedBytes = rows.remaining() + DeltaLayout.PADDING_BYTES;
-        if (chunk.remaining() < paddedBytes) {
-            chunk = ByteBuffer.allocate((int) Math.max(paddedBytes, Math.min(committedBytes, maxChunkBytes)));
-        }
-        ByteBuffer copy = chunk.slice(chunk.position(), rows.remaining());
-        chunk.put(rows.duplicate());
-        return copy;
     }
 
     private static long getSizeBytes(ByteBuffer rows) {

@@ -120,7 +120,7 @@ final class TabletBuffer {
 
     List<MissingDelta> listMissingDeltas() {
         return unboundCommits.stream()
-                .filter(unbound -> !deltas.isPending(tabletId, unbound.commit().transactionId()))
+                .filter(unbound -> !deltas.isComplete(tabletId, unbound.commit().transactionId()))
                 .toList();
     }
 
@@ -148,7 +148,7 @@ final class TabletBuffer {
             ReadViewCommits.Commit commit = unboundCommits.element().commit();
             if (commit.generationStart() < completeStart) {
                 deltas.discardDelta(tabletId, commit.transactionId());
-            } else if (deltas.isPending(tabletId, commit.transactionId())) {
+            } else if (deltas.isComplete(tabletId, commit.transactionId())) {
                 if (generations.isEmpty() || generations.getLast().start != commit.generationStart()) {
                     generations.add(new Generation(layout, commit.generationStart(), totalsLock));
                 }

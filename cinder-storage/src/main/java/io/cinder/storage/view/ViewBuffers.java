@@ -89,7 +89,7 @@ public final class ViewBuffers {
         scheduler = context.environment().scheduler();
         pool = context.environment().memory().getPool(MemoryShare.VIEW_BUFFER);
         totalsMemory = pool.openReservation("the totals of materialized views");
-        deltas = new DeltaStore(context.environment(), pool, pool.getLimitBytes() / 6);
+        deltas = new DeltaStore(context.environment(), pool, pool.getLimitBytes() / 4);
         summaries = new SummaryCache(pool, pool.getLimitBytes() / 4);
         summaries.registerMetrics(registry);
         poller = new CommitPoller(context, buffer -> removeBuffer(buffer.tabletId), this::startWorker);

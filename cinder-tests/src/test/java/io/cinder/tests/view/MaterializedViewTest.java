@@ -81,6 +81,28 @@ class MaterializedViewTest {
                 .hasSize(1);
     }
 
+    /// The loader sends these deltas in several parts.
+    @Test
+    void commitsDeltasOfLargeLoad() {
+        database.executeSql(CREATE_VIEW);
+        loadRows();
+        database.pushRows(
+                "sales",
+                "large",
+                IntStream.range(0, 150_000)
+                        .mapToObj(id -> "%d,2027-01-01,%d,%s,1\n"
+                                .formatted(
+                                        id,
+                                        id % 3,
+                                        new UUID(id * 0x9E3779B97F4A7C15L, id)
+                                                .toString()
+                                                .substring(0, 32)))
+                        .collect(Collectors.joining()));
+
+        assertThat(database.queryView("store_products", TOTALS))
+                .containsExactly("0|50000|50000.00", "1|50002|50003.00", "2|50001|50004.00");
+    }
+
     @Test
     void returnsExtremeZeroWithoutSign() {
         database.executeSql(
