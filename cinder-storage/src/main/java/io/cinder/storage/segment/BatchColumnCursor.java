@@ -30,11 +30,14 @@ final class BatchColumnCursor implements ColumnCursor {
 
     private int firstValue;
 
-    /// Starts on a column. Those of one sort order follow each other from index 0 on, with the same `rowGroups`.
+    /// Precedes the columns of another sort order, or of other row groups.
+    void startRows() {
+        sparseColumn.discardPositions();
+    }
+
+    /// Starts on a column.
     ColumnCursor selectColumn(SortedBatch sorted, int columnIndex, List<RowGroup> rowGroups) {
-        if (columnIndex == 0) {
-            sparseColumn.discardPositions();
-        }
+
         vector = sorted.batch().getVector(columnIndex);
         ranks = sorted.stringRanks().get(columnIndex);
         rowOrder = sorted.rowOrder();

@@ -40,7 +40,7 @@ public final class BatchEncoder {
                 schema,
                 sorted,
                 onStringBytes,
-                rowGroups -> encoder.encodeRowGroups(schema, sorted, rowGroups, _ -> {}));
+                rowGroups -> encoder.encodeRowGroups(schema, sorted, rowGroups, _ -> null));
     }
 
     /// Discards the appended rows.

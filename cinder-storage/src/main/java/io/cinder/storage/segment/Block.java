@@ -81,6 +81,47 @@ record Block(
         }
     }
 
+    /// Stores the rows from `startRow` to `endRow` as [PackedIntegers#decodeOffsets] does, with [OffsetKernels#NULL].
+    ///
+    /// @param codeMap translates the offsets unless it is null
+    /// @param scratch has room for a block and its padding
+    void decodeOffsets(
+            byte[] bytes,
+            int startRow,
+            int endRow,
+            long base,
+            long unit,
+            int @Nullable [] codeMap,
+            int[] target,
+            int targetOffset,
+            int[] scratch) {
+        if (values.count() == 0) {
+            Arrays.fill(target, targetOffset, targetOffset + endRow - startRow, OffsetKernels.NULL);
+            return;
+        }
+        boolean hasNulls = getNullCount() > 0;
+        int start = hasNulls ? countValues(bytes, startRow) : startRow;
+        int end = hasNulls ? countValues(bytes, endRow) : endRow;
+        int[] decoded = hasNulls ? scratch : target;
+        int offset = hasNulls ? 0 : targetOffset;
+        values.decodeOffsets(bytes, start, end, base, unit, decoded, offset);
+        if (codeMap != null) {
+            OffsetKernels.translateCodes(decoded, offset, offset + end - start, codeMap);
+        }
+        if (hasNulls) {
+            OffsetKernels.expandValues(scratch, bytes, bitmapPosition, startRow, endRow, target, targetOffset);
+        }
+    }
+
+    /// Counts the rows before `endRow` that are not NULL.
+    private int countValues(byte[] bytes, int endRow) {
+        int count = 0;
+        for (int first = 0; first < endRow; first += Long.SIZE) {
+            count += Long.bitCount(~readNullBits(bytes, first) & (-1L >>> Math.max(0, first + Long.SIZE - endRow)));
+        }
+        return count;
+    }
+
     private long readNullBits(byte[] bytes, int firstRow) {
         return Words.readWord(bytes, bitmapPosition + firstRow / Byte.SIZE);
     }

@@ -1,11 +1,11 @@
 package io.cinder.storage.segment;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.batch.LongVector;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
 import java.nio.ByteBuffer;
@@ -149,6 +149,9 @@ public final class BucketSplitter {
         /// By offset from the first of `inputVersions`.
         final int[] versionIndexes;
 
+        @Nullable
+        OffsetColumnCursor versionCursor;
+
         long rowCount;
         long stringBytes;
 
@@ -208,7 +211,7 @@ public final class BucketSplitter {
                             .flatMap(List::stream)
                             .toList();
             for (List<RowGroup> batch : MergeRounds.partitionRowGroups(sorted, rowGroups)) {
-                encoder.encodeRowGroups(schema, sorted, batch, this::loadColumn);
+                encoder.encodeRowGroups(schema, sorted, batch, this::openColumn);
                 for (RowGroup rowGroup : batch) {
                     Bucket bucket = buckets.get((int) bucketsByRow[sorted.rowOrder()[rowGroup.from()]]);
                     bucket.addRowGroup(schema, sorted, rowGroup);
@@ -239,24 +242,23 @@ public final class BucketSplitter {
                     buffer::hasMergedDictionary);
         }
 
-        private void loadColumn(int columnIndex) {
-            buffer.loadColumn(columnIndex);
+        private @Nullable ColumnCursor openColumn(int columnIndex) {
+            OffsetColumnCursor cursor = buffer.openColumn(columnIndex);
             if (columnIndex == columns.size() - 1) {
-                long[] rowVersions = getRowVersions();
-                for (int row = 0; row < buffer.getRows().getRowCount(); row++) {
-                    rowVersions[row] += versionShift;
-                }
+                versionCursor = requireNonNull(cursor, "The versions of an input span more than an int");
+                versionCursor.addToValues(versionShift);
             }
+            return cursor;
         }
 
         /// The version column is the last to be encoded, so it is still loaded.
         private void countVersions(SortedBatch sorted, RowGroup rowGroup, Bucket bucket) {
-            long[] rowVersions = getRowVersions();
+            OffsetColumnCursor rowVersions = requireNonNull(versionCursor);
             int[] rowOrder = sorted.rowOrder();
             long minVersion = inputVersions.getFirst().version() + versionShift;
             IntStream.Builder usedIndexes = IntStream.builder();
             for (int position = rowGroup.from(); position < rowGroup.to(); position++) {
-                int index = versionIndexes[(int) (rowVersions[rowOrder[position]] - minVersion)];
+                int index = versionIndexes[(int) (rowVersions.getValue(rowOrder[position]) - minVersion)];
                 if (rowCounts[index]++ == 0) {
                     usedIndexes.add(index);
                 }
@@ -269,10 +271,6 @@ public final class BucketSplitter {
                 rowCounts[index] = 0;
             });
             rowCount += rowGroup.to() - rowGroup.from();
-        }
-
-        private long[] getRowVersions() {
-            return ((LongVector) buffer.getRows().getVectors().getLast()).getValues();
         }
 
         private int getOffset(long version) {

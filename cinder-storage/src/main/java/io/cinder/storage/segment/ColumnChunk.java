@@ -148,6 +148,21 @@ public final class ColumnChunk {
         }
     }
 
+    Block getBlock(int blockIndex) {
+        return blocks[blockIndex];
+    }
+
+    /// Returns the array to which the blocks refer.
+    byte[] getBytes() {
+        return bytes;
+    }
+
+    /// Returns the encoded dictionary, or null for a chunk that is not stored.
+    @Nullable
+    ByteReader openDictionary() {
+        return bytes.length == 0 ? null : new ByteReader(bytes, dictionaryPosition);
+    }
+
     int getDictionaryEntryCount() {
         return bytes.length == 0
                 ? getDictionary().getEntryCount()

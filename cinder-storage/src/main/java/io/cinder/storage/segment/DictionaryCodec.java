@@ -4,6 +4,7 @@ import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.Words;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4Factory;
+import org.jspecify.annotations.Nullable;
 
 /// Encodes the distinct, ascending strings of one chunk. An instance holds scratch memory and is not thread-safe.
 ///
@@ -80,6 +81,47 @@ final class DictionaryCodec {
             readSuffixes(input, count, prefix, target, block);
         }
         target.setEntryCount(target.getEntryCount() + count);
+    }
+
+    /// Entries of one length that differ only in their last eight bytes.
+    ///
+    /// @param head the bytes before those
+    /// @param tails the big-endian last bytes of each entry, ascending as unsigned numbers
+    record ShortEntries(int length, byte[] head, long[] tails, int count) {}
+
+    /// Reads a dictionary with at least one entry as numbers, or returns null unless its encoding is `Words`.
+    ///
+    /// @param tails receives them if it is long enough
+    static @Nullable ShortEntries readShortEntries(ByteReader input, long[] tails) {
+        int count = input.readCount();
+        int prefixLength = input.readCount();
+        int prefixPosition = input.skipBytes(prefixLength);
+        if (input.readByte() != WORDS) {
+            return null;
+        }
+        int suffixLength = input.readByte();
+        int headLength = Math.max(0, prefixLength + suffixLength - Long.BYTES);
+        long prefixBits = 0;
+        for (int index = headLength; index < prefixLength; index++) {
+            prefixBits = (prefixBits << Byte.SIZE) | Byte.toUnsignedLong(input.getBytes()[prefixPosition + index]);
+        }
+        // Stored words are aligned left. A shift by 64 has no effect, but then its operand is 0.
+        int shift = Byte.SIZE * (Long.BYTES - suffixLength);
+        long fixedBits = (prefixBits << (Byte.SIZE * suffixLength)) | (input.readVarint() >>> shift);
+        long varyingBits = input.readVarint() >>> shift;
+        long[] target = ScratchArrays.ensureLength(tails, count);
+        for (int start = 0; start < count; start += Segment.BLOCK_ROW_COUNT) {
+            int blockSize = Segment.getBlockSize(start, count);
+            PackedIntegers.read(input, blockSize).decodeValues(input.getBytes(), target, start);
+            for (int index = start; index < start + blockSize; index++) {
+                target[index] = fixedBits | Long.expand(target[index], varyingBits);
+            }
+        }
+        return new ShortEntries(
+                prefixLength + suffixLength,
+                Arrays.copyOfRange(input.getBytes(), prefixPosition, prefixPosition + headLength),
+                target,
+                count);
     }
 
     private static int getCommonPrefixLength(StringDictionary dictionary, int firstCode, int lastCode) {

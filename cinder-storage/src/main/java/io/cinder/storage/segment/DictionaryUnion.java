@@ -12,7 +12,7 @@ import io.cinder.core.batch.Words;
 ///     Slot := head:64 code+1:20 length:4 tail:40
 ///
 /// `head` and `tail` are the bytes of a short string. A long one has its hash, and the length [#LONG_STRING].
-final class DictionaryUnion {
+final class DictionaryUnion implements MergedDictionary.Union {
     private static final Hasher64 HASHER = Hashing.wyhashFinal4();
     private static final int MAX_INLINE_BYTES = 13;
     private static final int LENGTH_SHIFT = 40;
@@ -29,6 +29,43 @@ final class DictionaryUnion {
     private final long[] tails = new long[BATCH_SIZE];
     private final int[] positions = new int[BATCH_SIZE];
     private long[] slots = new long[8 * BATCH_SIZE];
+
+    private final DictionarySorter sorter;
+    private final StringDictionary chunkEntries = new StringDictionary();
+    private final long[] scratch = PackedIntegers.allocateBlock();
+
+    DictionaryUnion(DictionarySorter sorter) {
+        this.sorter = sorter;
+    }
+
+    @Override
+    public int getEntryCount() {
+        return entries.getEntryCount();
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return entries.getSizeBytes();
+    }
+
+    @Override
+    public int[] addEntries(ColumnChunk chunk) {
+        chunkEntries.clear();
+        chunk.appendDictionary(chunkEntries, scratch);
+        return addEntries(chunkEntries);
+    }
+
+    @Override
+    public StringDictionary sortEntries(int[] ranksByCode) {
+        int[] codesByRank = new int[entries.getEntryCount()];
+        sorter.sortEntries(entries, codesByRank, ranksByCode);
+        var sorted = new StringDictionary();
+        sorted.ensureCapacity(entries.getEntryCount(), entries.getSizeBytes());
+        for (int code : codesByRank) {
+            sorted.copyEntry(entries, code);
+        }
+        return sorted;
+    }
 
     StringDictionary getEntries() {
         return entries;

@@ -1,6 +1,5 @@
 package io.cinder.storage.segment;
 
-import io.cinder.core.batch.StringVector;
 import java.util.List;
 import java.util.Map;
 
@@ -14,7 +13,7 @@ record MergeBlock(
         MergeInput input,
         int rowGroupIndex,
         List<ColumnChunk> chunks,
-        Map<Integer, StringVector> mappedCodes,
+        Map<Integer, int[]> mappedCodes,
         int blockIndex,
         int firstRow) {
     int getRowCount() {

@@ -7,7 +7,6 @@ import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.Column;
-import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TableSchema;
 import java.util.ArrayList;
@@ -27,14 +26,6 @@ import org.jspecify.annotations.Nullable;
 /// round. Of the other columns, only the selected rows are decoded, just before their use, so that they stay in the
 /// CPU cache.
 final class MergeBuffer {
-    private static final int[] NO_CODES = {};
-
-    /// The maps of all inputs exceed the L2 cache from about this length.
-    private static final int MIN_LARGE_MAP_LENGTH = 2048;
-
-    /// The mapped codes of a chunk then take about as much memory as the decoded strings that they stand for.
-    private static final int MAX_ROWS_PER_LARGE_MAP_ENTRY = 4;
-
     private final TableSchema schema;
     private final List<Column> columns;
     private final ColumnBatch rows;
@@ -48,6 +39,10 @@ final class MergeBuffer {
     private final IdentityHashMap<ColumnChunk, Integer> firstCodes = new IdentityHashMap<>();
     private final StringCopier stringCopier = new StringCopier();
     private final long[] scratch = PackedIntegers.allocateBlock();
+    private final int[] blockCodes = new int[Segment.BLOCK_ROW_COUNT + OffsetKernels.PADDING_COUNT];
+    private final int[] codeScratch = blockCodes.clone();
+    private final OffsetColumnCursor offsetCursor = new OffsetColumnCursor();
+    private final List<MergeSlice> slices = new ArrayList<>();
     private final LongVector versions = new LongVector(Segment.VERSION_COLUMN.type(), Segment.BLOCK_ROW_COUNT);
     private int[] selectedRows = new int[0];
     private int selectedCount;
@@ -106,6 +101,7 @@ final class MergeBuffer {
     void clear() {
         rows.clear();
         blocks.clear();
+        slices.clear();
         firstCodes.clear();
         uncopiedStringBytes = 0;
         dictionariesByColumnIndex.forEach(
@@ -140,6 +136,22 @@ final class MergeBuffer {
         }
     }
 
+    /// Returns a cursor over a column in the order of [#getSelectedRows], until the next call. If offsets do not suit
+    /// the column, it
+    /// calls [#loadColumn] instead, and returns null.
+    @Nullable
+    OffsetColumnCursor openColumn(int columnIndex) {
+        MergedDictionary dictionary = dictionariesByColumnIndex.get(columnIndex);
+        Column column = columns.get(columnIndex);
+        // The vector of a key already has the codes.
+        boolean mayFit = dictionary == null ? column.type().getPhysicalType() == PhysicalType.LONG : !isKey(column);
+        if (mayFit && offsetCursor.tryLoadColumn(slices, columnIndex, dictionary, selectedRows)) {
+            return offsetCursor;
+        }
+        loadColumn(columnIndex);
+        return null;
+    }
+
     /// Reduces the batch to the unwritten rows up to `maxKey`, or all if it is null, and returns the blocks that have
     /// later rows.
     List<MergeBlock> selectRows(@Nullable SortKey maxKey) {
@@ -154,6 +166,9 @@ final class MergeBuffer {
             int endRow = maxKey == null ? block.getRowCount() : findRowAfter(maxKey, block, offset);
             endRows[index] = endRow;
             selectBlockRows(block, endRow, rowCount - block.firstRow());
+            if (endRow > block.firstRow()) {
+                slices.add(new MergeSlice(block, endRow, rowCount));
+            }
             if (endRow < block.getRowCount()) {
                 remainingBlocks.add(block.withFirstRow(endRow));
             }
@@ -240,48 +255,19 @@ final class MergeBuffer {
     private void decodeRows(
             MergeBlock block, int columnIndex, int startRow, int endRow, ColumnVector target, int offset) {
         MergedDictionary dictionary = dictionariesByColumnIndex.get(columnIndex);
-        int[] codeMap =
-                dictionary == null ? NO_CODES : dictionary.codeMaps()[block.input().inputIndex][block.rowGroupIndex()];
-        ColumnChunk chunk = block.chunks().get(columnIndex);
-        if (codeMap.length >= Math.max(MIN_LARGE_MAP_LENGTH, chunk.getRowCount() / MAX_ROWS_PER_LARGE_MAP_ENTRY)) {
-            StringVector mapped =
-                    block.mappedCodes().computeIfAbsent(columnIndex, _ -> mapChunk(chunk, target.getType(), codeMap));
-            int sourceRow = block.blockIndex() * Segment.BLOCK_ROW_COUNT + startRow;
-            System.arraycopy(
-                    mapped.getCodes(),
-                    sourceRow,
-                    ((StringVector) target).getCodes(),
-                    offset + startRow,
-                    endRow - startRow);
-            if (mapped.mayHaveNulls()) {
-                System.arraycopy(
-                        mapped.getNulls(), sourceRow, target.getNullsForWrite(), offset + startRow, endRow - startRow);
-            }
+        if (dictionary == null) {
+            block.chunks()
+                    .get(columnIndex)
+                    .decodeBlockRows(block.blockIndex(), startRow, endRow, target, offset, scratch);
             return;
         }
-        chunk.decodeBlockRows(block.blockIndex(), startRow, endRow, target, offset, scratch);
-        // A chunk with every entry of the merged dictionary has the same codes.
-        if (dictionary != null
-                && codeMap.length > 0
-                && codeMap.length < dictionary.entries().getEntryCount()) {
-            mapCodes(((StringVector) target).getCodes(), offset + startRow, offset + endRow, codeMap);
-        }
-    }
-
-    /// A round takes a few rows of each input, so mapping only those would miss the CPU cache for nearly each.
-    private StringVector mapChunk(ColumnChunk chunk, DataType type, int[] codeMap) {
-        var mapped = new StringVector(type, chunk.getRowCount());
-        for (int blockIndex = 0; blockIndex < chunk.getBlockCount(); blockIndex++) {
-            chunk.decodeBlock(blockIndex, mapped, blockIndex * Segment.BLOCK_ROW_COUNT, 0, scratch);
-        }
-        mapCodes(mapped.getCodes(), 0, chunk.getRowCount(), codeMap);
-        return mapped;
-    }
-
-    private static void mapCodes(int[] codes, int startRow, int endRow, int[] codeMap) {
-        for (int row = startRow; row < endRow; row++) {
-            // The code of a NULL row is arbitrary.
-            codes[row] = codeMap[Math.min(codes[row] & Integer.MAX_VALUE, codeMap.length - 1)];
+        dictionary.decodeCodes(block, columnIndex, startRow, endRow, blockCodes, 0, codeScratch);
+        System.arraycopy(blockCodes, 0, ((StringVector) target).getCodes(), offset + startRow, endRow - startRow);
+        if (block.chunks().get(columnIndex).getNullCount(block.blockIndex()) > 0) {
+            boolean[] nulls = target.getNullsForWrite();
+            for (int row = startRow; row < endRow; row++) {
+                nulls[offset + row] = blockCodes[row - startRow] == OffsetKernels.NULL;
+            }
         }
     }
 

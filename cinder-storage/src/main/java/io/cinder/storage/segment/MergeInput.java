@@ -1,6 +1,5 @@
 package io.cinder.storage.segment;
 
-import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.Column;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +11,7 @@ final class MergeInput {
     final SegmentSelection selection;
     final int inputIndex;
     private List<ColumnChunk> chunks = List.of();
-    private Map<Integer, StringVector> mappedCodes = Map.of();
+    private Map<Integer, int[]> mappedCodes = Map.of();
     private int rowGroupIndex;
     private int blockIndex;
 

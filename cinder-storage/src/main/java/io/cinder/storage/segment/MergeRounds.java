@@ -2,6 +2,7 @@ package io.cinder.storage.segment;
 
 import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TableSchema;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Reads the inputs of one merge in *rounds*, whose ranges of the sort key follow each other. It blocks; not
@@ -82,10 +84,27 @@ final class MergeRounds {
         long limitedBytes = RowGroup.getStringBytes(sorted, sorted.hasMergedDictionary());
         long rowGroupBytes = totalBytes - limitedBytes + Math.min(limitedBytes, RowGroup.MAX_STRING_BYTES);
         int batchSize = Math.toIntExact(maxBatchBytes / Math.max(1, rowGroupBytes));
-        if (batchSize < rowGroups.size() && StringCopies.sumBytes(sorted, rowGroups) <= maxBatchBytes) {
+        if (batchSize < rowGroups.size() && sumMaxStringBytes(sorted, rowGroups) <= maxBatchBytes) {
             return List.of(rowGroups);
         }
         return Lists.partition(rowGroups, batchSize);
+    }
+
+    /// Bounds the strings of small row groups. It reads only the dictionaries, because most vectors are not loaded yet.
+    private static long sumMaxStringBytes(SortedBatch sorted, List<RowGroup> rowGroups) {
+        long sizeBytes = 0;
+        for (int columnIndex = 0; columnIndex < sorted.getColumnCount(); columnIndex++) {
+            StringDictionary dictionary = sorted.getDictionary(columnIndex);
+            if (dictionary != null) {
+                long maxLength = IntStream.range(0, dictionary.getEntryCount())
+                        .map(dictionary::getLength)
+                        .max()
+                        .orElse(0);
+                sizeBytes +=
+                        Math.min((long) rowGroups.size() * dictionary.getSizeBytes(), maxLength * sorted.getRowCount());
+            }
+        }
+        return sizeBytes;
     }
 
     /// Leaves the rows of the next round selected in the buffer, or empties it and returns false after the last round.

@@ -16,7 +16,7 @@ record PackedIntegers(int count, long min, long max, int flags, int bitWidth, in
     private static final int DELTA = 1;
     private static final int MILLIONS = 2;
 
-    private static final long MILLION = 1_000_000;
+    static final long MILLION = 1_000_000;
     /// 1,000,000 is 2^6 * 15,625, and this is the inverse of 15,625 modulo 2^64.
     private static final long ODD_FACTOR_INVERSE =
             BigInteger.valueOf(15_625).modInverse(BigInteger.TWO.pow(Long.SIZE)).longValue();
@@ -55,26 +55,34 @@ record PackedIntegers(int count, long min, long max, int flags, int bitWidth, in
     ///
     /// @param block scratch memory from [#allocateBlock]
     static void writeOffsets(int[] offsets, int start, int count, long base, long[] block, ByteWriter output) {
+        writeOffsets(offsets, start, count, base, 1, block, output);
+    }
+
+    /// Like the other overload, for the values `base + unit * offsets[i]`.
+    ///
+    /// @param unit 1 or [#MILLION]
+    static void writeOffsets(
+            int[] offsets, int start, int count, long base, long unit, long[] block, ByteWriter output) {
         if (VectorSupport.isPermutationPreferred() && count >= BitPacking.PADDING_COUNT) {
             ValueRange range = PermutingKernels.computeRange(offsets, start, count);
             int bitWidth = range.getBitWidth();
             if (bitWidth == 0) {
-                writeConstant(base + range.min(), count, output);
+                writeConstant(base + unit * range.min(), count, output);
                 return;
             }
             if (bitWidth <= PermutingKernels.MAX_PACKED_BIT_WIDTH
-                    && range.getSpan() % MILLION != 0
+                    && (unit == MILLION || range.getSpan() % MILLION != 0)
                     && !areAscending(offsets, start, count)) {
-                output.writeSignedVarint(base + range.min());
-                output.writeVarint(range.getSpan());
-                output.writeByte(0);
+                output.writeSignedVarint(base + unit * range.min());
+                output.writeVarint(unit * range.getSpan());
+                output.writeByte(unit == MILLION ? MILLIONS : 0);
                 output.writeByte(bitWidth);
                 BitPacking.packOffsets(offsets, start, count, (int) range.min(), bitWidth, output);
                 return;
             }
         }
         for (int index = 0; index < count; index++) {
-            block[index] = base + offsets[start + index];
+            block[index] = base + unit * offsets[start + index];
         }
         write(block, count, output);
     }
@@ -102,6 +110,48 @@ record PackedIntegers(int count, long min, long max, int flags, int bitWidth, in
     /// Returns the values from `start` to `end`. `start` is a multiple of 8, and 0 unless [#isRandomAccess].
     PackedIntegers sliceValues(int start, int end) {
         return new PackedIntegers(end - start, min, max, flags, bitWidth, bitsPosition + start / Byte.SIZE * bitWidth);
+    }
+
+    /// Returns whether all values differ by multiples of [#MILLION].
+    boolean hasMillionSteps() {
+        return bitWidth == 0 || (flags & MILLIONS) != 0;
+    }
+
+    /// Stores the values from `start` to `end` as `(value - base) / unit`, which must be exact and below 2^31.
+    ///
+    /// @param target has [OffsetKernels#PADDING_COUNT] more elements
+    void decodeOffsets(byte[] bytes, int start, int end, long base, long unit, int[] target, int targetOffset) {
+        int targetEnd = targetOffset + end - start;
+        int first = (int) (unit == 1 ? min - base : (min - base) / MILLION);
+        if (bitWidth == 0) {
+            Arrays.fill(target, targetOffset, targetEnd, first);
+            return;
+        }
+        int factor = (flags & MILLIONS) != 0 && unit == 1 ? (int) MILLION : 1;
+        boolean isPlain = factor == 1 && isRandomAccess();
+        if (!isRandomAccess()) {
+            // The target serves as scratch memory, in pieces that stay within its padding.
+            int pieceLength = Math.max(end - start, OffsetKernels.PADDING_COUNT / 2);
+            for (int skipped = 0; skipped < start; skipped += pieceLength) {
+                int length = Math.min(pieceLength, start - skipped);
+                OffsetKernels.unpackOffsets(bytes, bitsPosition, skipped, length, bitWidth, 0, target, targetOffset);
+                for (int index = targetOffset; index < targetOffset + length; index++) {
+                    first += factor * target[index];
+                }
+            }
+        }
+        OffsetKernels.unpackOffsets(
+                bytes, bitsPosition, start, end - start, bitWidth, isPlain ? first : 0, target, targetOffset);
+        if (!isRandomAccess()) {
+            for (int index = targetOffset; index < targetEnd; index++) {
+                first += factor * target[index];
+                target[index] = first;
+            }
+        } else if (!isPlain) {
+            for (int index = targetOffset; index < targetEnd; index++) {
+                target[index] = first + factor * target[index];
+            }
+        }
     }
 
     void decodeValues(byte[] bytes, long[] target, int targetOffset) {

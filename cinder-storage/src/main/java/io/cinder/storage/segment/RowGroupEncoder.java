@@ -3,8 +3,8 @@ package io.cinder.storage.segment;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.TableSchema;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /// Encodes the chunks of row groups, which a [SegmentWriter] then appends. Holds scratch memory; not thread-safe.
 final class RowGroupEncoder {
@@ -19,12 +19,17 @@ final class RowGroupEncoder {
     ///
     /// Each row group gathers from all over a column, so one column is finished while it is in the CPU cache.
     ///
-    /// @param columnLoader receives the index of each column before its vector is read; the sort and hash columns
-    ///     are loaded already
-    void encodeRowGroups(TableSchema schema, SortedBatch sorted, List<RowGroup> rowGroups, IntConsumer columnLoader) {
+    /// @param columnLoader receives the index of each column. It returns a cursor, or null once the column's vector
+    ///     has its values. The sort and hash columns are loaded already.
+    void encodeRowGroups(
+            TableSchema schema,
+            SortedBatch sorted,
+            List<RowGroup> rowGroups,
+            IntFunction<@Nullable ColumnCursor> columnLoader) {
+        batchCursor.startRows();
         encodeColumns(sorted, rowGroups, columnIndex -> {
-            columnLoader.accept(columnIndex);
-            return batchCursor.selectColumn(sorted, columnIndex, rowGroups);
+            ColumnCursor cursor = columnLoader.apply(columnIndex);
+            return cursor != null ? cursor : batchCursor.selectColumn(sorted, columnIndex, rowGroups);
         });
         // Last, so that the hashes are still in the CPU cache when the row groups gather them.
         appendHashes(schema, sorted.batch(), 0);

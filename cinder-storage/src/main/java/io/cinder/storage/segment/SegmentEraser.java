@@ -120,7 +120,7 @@ public final class SegmentEraser {
         // A split would repeat the shared dictionary entries in each piece.
         var rowGroup =
                 new RowGroup(0, rows.length, new int[columns.size()], new int[columns.size()], new int[columns.size()]);
-        writer.encodeRowGroups(schema, sorted, List.of(rowGroup), _ -> {});
+        writer.encodeRowGroups(schema, sorted, List.of(rowGroup), _ -> null);
         writer.writeRowGroup(schema, sorted, rowGroup);
     }
 }

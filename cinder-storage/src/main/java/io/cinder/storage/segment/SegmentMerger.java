@@ -14,7 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -289,11 +289,11 @@ public final class SegmentMerger {
                 buffer::hasMergedDictionary);
         hasHeldLongStrings |= buffer.getStringBytes() > RowGroup.MAX_STRING_BYTES;
         int rowCount = buffer.getSelectedCount();
-        IntConsumer columnLoader = buffer::loadColumn;
+        IntFunction<@Nullable ColumnCursor> columnLoader = buffer::openColumn;
         if (combiner != null) {
-            sorted = combiner.combineRows(sorted, rowCount, columnLoader);
+            sorted = combiner.combineRows(sorted, rowCount, buffer::loadColumn);
             rowCount = sorted.batch().getRowCount();
-            columnLoader = _ -> {};
+            columnLoader = _ -> null;
         }
         List<RowGroup> rowGroups = RowGroup.splitRows(sorted, 0, rowCount);
         for (List<RowGroup> batch : MergeRounds.partitionRowGroups(sorted, rowGroups)) {

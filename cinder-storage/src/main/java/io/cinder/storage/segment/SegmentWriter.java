@@ -8,7 +8,7 @@ import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /// Writes the sections of one segment after another into a buffer. Reusable; not thread-safe.
@@ -42,7 +42,11 @@ final class SegmentWriter {
     }
 
     /// Calls [RowGroupEncoder#encodeRowGroups].
-    void encodeRowGroups(TableSchema schema, SortedBatch sorted, List<RowGroup> rowGroups, IntConsumer columnLoader) {
+    void encodeRowGroups(
+            TableSchema schema,
+            SortedBatch sorted,
+            List<RowGroup> rowGroups,
+            IntFunction<@Nullable ColumnCursor> columnLoader) {
         encoder.encodeRowGroups(schema, sorted, rowGroups, columnLoader);
     }
 

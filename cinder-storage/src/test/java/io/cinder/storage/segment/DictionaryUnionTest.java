@@ -13,7 +13,7 @@ class DictionaryUnionTest {
     @Test
     void distinguishesStringsThatDifferInOneByteOrInTrailingZeroBytes() {
         var random = new SplittableRandom(1);
-        var union = new DictionaryUnion();
+        var union = new DictionaryUnion(new DictionarySorter(new RadixSorter()));
         Map<String, Integer> codesByString = new HashMap<>();
         for (int sourceIndex = 0; sourceIndex < 20; sourceIndex++) {
             var source = new StringDictionary();

@@ -67,7 +67,7 @@ class SegmentEraserTest {
         var output = new ByteWriter();
         var writer = new SegmentWriter(output);
         writer.startSegment();
-        writer.encodeRowGroups(SCHEMA, sorted, List.of(rowGroup), _ -> {});
+        writer.encodeRowGroups(SCHEMA, sorted, List.of(rowGroup), _ -> null);
         writer.writeRowGroup(SCHEMA, sorted, rowGroup);
         writer.finishSegment(SCHEMA, SCHEMA.columns(), List.of(), /* minSnapshot= */ 0);
         return Segment.open(SegmentSource.of(ByteBuffer.wrap(output.copyContents())))

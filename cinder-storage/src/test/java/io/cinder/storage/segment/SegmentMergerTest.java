@@ -3,7 +3,9 @@ package io.cinder.storage.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.LongVector;
@@ -23,7 +25,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -323,5 +327,66 @@ class SegmentMergerTest {
                         .toList(),
                 Channels.newChannel(bytes)::write);
         return Segment.open(SegmentSource.of(ByteBuffer.wrap(bytes.toByteArray())));
+    }
+
+    /// Covers each bit width of offsets and the first ones beyond, with every density of NULLs.
+    @Test
+    void keepsNumbersOfEveryWidthAndUnit() {
+        var random = new SplittableRandom(1);
+        for (int bitWidth = 0; bitWidth <= 34; bitWidth++) {
+            long bound = 1L << bitWidth;
+            long base = List.of(0L, -bound / 2, Long.MIN_VALUE).get(bitWidth % 3);
+            for (int nullPercent : List.of(0, 50, 95, 99)) {
+                for (long unit : List.of(1L, 1_000_000L)) {
+                    checkValues(
+                            DataType.BIGINT,
+                            random,
+                            _ -> random.nextInt(100) < nullPercent ? null : base + unit * random.nextLong(bound));
+                }
+            }
+        }
+    }
+
+    /// The inputs' prefixes differ in length, and from some length on their strings no longer share one head.
+    @Test
+    void keepsCodesOfOneLength() {
+        var random = new SplittableRandom(1);
+        for (String prefix : List.of("", "é", "sku-", "a-prefix-of-several-words-")) {
+            for (int length = 1; length <= 10; length++) {
+                int suffixLength = length;
+                checkValues(DataType.STRING, random, inputIndex -> {
+                    var code = new StringBuilder(prefix);
+                    for (int index = 0; index < suffixLength; index++) {
+                        code.append(
+                                index < inputIndex ? (char) ('5' + inputIndex % 2) : (char) random.nextInt('0', '<'));
+                    }
+                    return random.nextInt(20) == 0 ? null : code.toString();
+                });
+            }
+        }
+        // The first byte has its highest bit set in some entries only.
+        checkValues(
+                DataType.STRING, random, _ -> (random.nextBoolean() ? "é" : "zz") + random.nextInt(100_000, 100_500));
+    }
+
+    /// Merges five inputs whose keys interleave, with the values that `valuesByInput` draws for an input's index.
+    private void checkValues(DataType type, SplittableRandom random, IntFunction<@Nullable Object> valuesByInput) {
+        List<Column> columns = List.of(new Column(0, "id", DataType.BIGINT, false), new Column(1, "value", type, true));
+        var schema = new TableSchema(1, columns, List.of(0), List.of(0), 1, null, /* hasSharedTablets= */ true);
+        List<List<Object>> rows = new ArrayList<>();
+        Multimap<Integer, List<Object>> rowsByInput = ArrayListMultimap.create();
+        for (long id = 0; id < 40_000; id++) {
+            int inputIndex = random.nextInt(5);
+            rows.add(Arrays.asList(id, valuesByInput.apply(inputIndex)));
+            rowsByInput.put(inputIndex, rows.getLast());
+        }
+        List<ByteBuffer> sources = rowsByInput.asMap().values().stream()
+                .map(part -> encoder.encodeBatch(schema, RandomTable.createBatch(schema, List.copyOf(part)))
+                        .getFirst()
+                        .bytes())
+                .toList();
+        Segment merged = Segment.open(
+                SegmentSource.of(merger.mergeInMemory(schema, sources).getFirst()));
+        assertThat(RandomTable.readRows(merged, columns)).isEqualTo(rows);
     }
 }
