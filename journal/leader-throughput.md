@@ -44,6 +44,8 @@ The two changes of the second row were not measured apart.
 
 ## What stands in the way
 
+[push-batches.md](push-batches.md) continues from here.
+
 At 55 to 89 µs, the limit is 11,000 to 18,000 a second on this machine, so **the target is not shown**. The second loop is now as busy as the first, and half
 of it is `send`. What remains of the first is flat: bindings 14%, labels 16%, the codec 15%, and pending writes 12%.
 

@@ -21,9 +21,12 @@ what the code can do, and times vary by a quarter. Each figure is one run, and r
 | And the new flags (e357c312); the leader reuses decoded commands | 31 | 13 | 19 | 16 | 26,400 |
 | And no lookup on the loop for a batch without commits (9ff75bfe) | 27 to 29 | 13 | 18 to 19 | 16 | 26,600 |
 
-The three changes of the fourth row were not measured apart. At a fixed 20,000 a second beside 5,000 snapshots, the leader's loop took 31 to 42 µs, and
-p50 / p99 were from 151 / 464 and 154 / 320 ms upwards. With 1,000 snapshots, the best run had 84 / 191 ms. On 48 real machines, 10,000 real pushes a
+The three changes of the fourth row were not measured apart. With the final code, at a fixed 20,000 a second beside 5,000 snapshots, the leader's loop took 35 to 42 µs
+and was 80% busy. Six such runs had a p50 of 137 to 271 ms, and a p99 of 317 to 647 ms; earlier runs at a higher load took seconds. With 1,000 snapshots,
+the best run had 84 / 191 ms. The disk was shared too, and its part of those times is unknown. On 48 real machines, 10,000 real pushes a
 second had 58 / 279 ms after their last byte, and the leader used 0.9 cores. **The aim of 40,000 a second is missed, and p99 250 ms at 20,000 is not shown.**
+
+What remains of the loop is flat: two fifths apply entries, and no method has over 4%. Encoding commands (5%) and answering snapshots (up to 9%) could still leave it.
 
 ## Batches instead of ranges of IDs
 
@@ -67,7 +70,9 @@ leader's loop. A third of that planned the history's pages, which the leader has
 
 A commit wrote one record for each partition, for earlier snapshots. Now an entry writes one change with its tablet IDs, and every 256 changes or 8,192
 versions are indexed by partition together. With one tablet in each of 401 partitions, a push takes 1.1 ms of the leader's loop at saturation, and 0.8 ms of a
-follower's; it took about 5 ms. The rest is flat: about 2 µs per tablet to check, bind and publish it.
+follower's; it took about 5 ms. The rest is flat: about 2 µs per tablet to check, bind and publish it. On real processes at 67 pushes a second, three
+coordinators that were still compiling took 13.6 ms per push without late rows, and 15.1 ms with rows in 400 partitions. The whole cluster took 2.5 times
+as much, against a target of 1.5.
 
 ## Large pushes
 
@@ -75,6 +80,16 @@ The begin of a push that lasts over 100 ms now waits up to 50 ms for the next co
 0.04 ms per MB is missed.** At 133 pushes a second on 48 machines, three coordinators took 0.32 ms per MB. An entry costs each member about 0.6 ms, spread over
 system calls, wake-ups and cold caches, and there is one per commit up to 200 a second. The new flags also raise the one-time work of the compiler: in a run
 of 30 GB on 24 nodes, the coordinators took 0.47 ms per MB, of which about half was not in their loops.
+
+| Flags, in the first 32 s at 100 pushes a second | Optimizing compiler, ms per push and member | Leader's loop at the end, ms |
+|---|--:|--:|
+| Those of 0.3.0 | 0.3 to 0.8 | 2.1 |
+| With speculation | 0.2 to 0.7 | 1.9 |
+| And deep inlining | 1.0 to 2.7 | 1.8 |
+| And ten times the thresholds of compilation | 0.02 to 0.7 | 2.9 |
+
+So deep inlining costs each coordinator some seconds of CPU time after a start, which a short benchmark counts. We keep it, because the loop has no
+slack at 20,000 a second.
 
 ## What went wrong
 
@@ -98,7 +113,7 @@ The slowest push, with 240 lightweight nodes:
 | SIGSTOP, and a successor that leads for the first time | 667 | 1,162, 1,223, **1,552, 1,586, 1,726** |
 | The same | 20,000 | **1,875** |
 
-**So 1.5 s is missed in four of six first elections.** A new leader loads about 370 classes, which adds about 0.4 s. In the one slow run whose log we read,
+**So 1.5 s is missed in four of six first elections.** A new leader loads about 370 classes during its first 0.5 s. In the one slow run whose log we read,
 the members had also had two tasks of over 250 ms within 30 s, from their start and a busy disk, so they waited 1 s instead of 0.6 s for the leader. Running a
 leader's code on followers in advance should remove the first cause, and was not built.
 
@@ -107,4 +122,6 @@ leader's code on followers in advance should remove the first cause, and was not
 - `QuorumTest` is again that of release 0.3.0. Its wait for the voters had hidden that a restarted member could join 100 ms after its peers had elected a leader
   (e39524da).
 - `LeadershipTest` again expects an exact count of syncs. It is 8 instead of 9, because two advances of the commit index share one.
+- `cinder verify` passed on real processes whose leader allowed one message a second, so that nodes batched, with two faults. Half of the simulated clusters
+  have that setting.
 - `LabelTest` commits 200 loads instead of one before it counts records, so that the counter of the index exists.
