@@ -229,7 +229,7 @@ final class PrepareHandler {
         for (TabletManifest part : parts) {
             if (!deferredTabletIds.contains(part.tabletId()) && pending.holdsWholePart(transactionId, part)) {
                 pending.recordConfirmation(new PartId(transactionId, part.tabletId()), part.segmentCount());
-                confirmed.add(new Prepare.ConfirmedTablet(part.tabletId(), countUnmergedSegments(part.tabletId())));
+                confirmed.add(new Prepare.ConfirmedTablet(part.tabletId(), /* segmentCount= */ 0));
             }
         }
         return confirmed;

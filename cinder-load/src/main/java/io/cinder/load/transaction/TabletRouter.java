@@ -167,6 +167,7 @@ final class TabletRouter {
 
     /// Adopts the current placement of the touched tablets. A tablet that no longer exists makes the commit abort.
     void updatePlacement(TableSnapshot currentTable) {
+ if (parts.isEmpty()) { return; }
         for (PartitionSnapshot partition : currentTable.partitions().values()) {
             for (TabletDescriptor tablet : partition.descriptor().listAllTablets()) {
                 TabletPart part = parts.get(tablet.id());

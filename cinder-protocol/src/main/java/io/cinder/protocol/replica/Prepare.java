@@ -34,7 +34,7 @@ public record Prepare(TransactionId transactionId, List<PendingSegment> segments
             Set<TabletId> refusedTabletIds,
             Set<TabletId> deferredTabletIds) {}
 
-    /// @param segmentCount the segments of the whole replica, by which loaders of release 0.1.0 pace themselves
+    /// @param segmentCount unused
     public record ConfirmedTablet(TabletId tabletId, int segmentCount) {}
 
     @Override

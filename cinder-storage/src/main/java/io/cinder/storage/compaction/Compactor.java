@@ -152,7 +152,8 @@ public final class Compactor {
         }
         int segmentCount = CompactionPolicy.countUnmerged(replica.getSegmentCounts());
         Candidate candidate = candidates.get(replica);
-        if (candidate == null || segmentCount <= config.activeSegmentCount()) {
+        // The last rank starts its merge at this count, so a lower one is no backlog.
+ if (candidate == null || segmentCount <= config.activeSegmentCount() * (1 + RANK_SEGMENT_COUNT_RATIO * MAX_RANK)) {
             return segmentCount;
         }
         Set<Rowset> merging = findMergingRowsets(candidate);
