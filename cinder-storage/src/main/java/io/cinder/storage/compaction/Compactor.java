@@ -193,6 +193,11 @@ public final class Compactor {
         Replica replica = replicas.findReplica(claim.tabletId());
         if (replica != null) {
             peerClaims.addClaim(replica, claim);
+            Candidate candidate = candidates.get(replica);
+            // Of replicas that have started at the same time, the first rank continues.
+            if (candidate != null && (candidate.runningCount == 0 || getRank(replica) > 0)) {
+                candidate.deferred.recordPeerClaim(claim, environment.scheduler().getNanoTime());
+            }
         }
     }
 

@@ -1,5 +1,8 @@
 package io.cinder.storage.compaction;
 
+import io.cinder.protocol.replica.ClaimMerge;
+import io.cinder.storage.segment.VersionSet;
+
 import com.google.common.collect.Iterables;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.storage.replica.Replica;
@@ -35,13 +38,15 @@ final class DeferredMerges {
     /// The running pass merges the rowsets that start at or before this version.
     private long passVersion;
 
-    private long passStartNanos;
+    /// The running pass starts no merge before this time.
+ private long resumeNanos;
     private long startNanos;
     private long startScanCount;
 
     DeferredMerges(Replica replica, CompactionConfig config, long nowNanos) {
         this.replica = replica;
         this.config = config;
+ resumeNanos = nowNanos;
         restartDeferral(nowNanos);
     }
 
@@ -75,7 +80,7 @@ final class DeferredMerges {
         SegmentCounts counts = replica.getSegmentCounts();
         int segmentCount = counts.getCount(SizeClass.DEFERRED);
         long scanCostBytes = (replica.getDeferredScanCount() - startScanCount) * SEGMENT_SCAN_COST_BYTES;
-        boolean isDue = (scanCostBytes >= counts.getSizeBytes(SizeClass.DEFERRED)
+        boolean isDue = (scanCostBytes >= delayRatio * counts.getSizeBytes(SizeClass.DEFERRED)
                         && (isIdle || segmentCount > config.activeSegmentCount()))
                 || nowNanos - startNanos
                         >= delayRatio * config.getDeferral(schema).toNanos()
@@ -88,7 +93,18 @@ final class DeferredMerges {
     void startPass(long nowNanos) {
         if (needsPass(replica, config)) {
             passVersion = replica.getPublishedVersion();
-            passStartNanos = nowNanos;
+            resumeNanos = nowNanos - resumeNanos > 0 ? nowNanos : resumeNanos;
+        }
+    }
+
+    /// Leaves the pass to a peer that is running it. Packs end at other versions on each replica, so two that shared
+    /// a pass would merge some rows twice.
+    void recordPeerClaim(ClaimMerge claim, long nowNanos) {
+        VersionSet versions = VersionSet.fromArray(claim.versionRanges());
+        long endNanos = nowNanos + PeerClaims.computeTimeout(claim).toNanos();
+        if (endNanos - resumeNanos > 0
+                && Iterables.any(replica.getRowsets(), rowset -> rowset.isDeferred() && rowset.getVersions().intersects(versions))) {
+            resumeNanos = endNanos;
         }
     }
 
@@ -98,7 +114,7 @@ final class DeferredMerges {
     /// @param maxStartNanos a later pass selects nothing yet, so that a peer's claims arrive first
     List<Rowset> selectInputs(List<Rowset> rowsets, Set<Rowset> unavailable, long maxStartNanos) {
         List<Rowset> inputs = new ArrayList<>();
-        if (isPassRunning() && passStartNanos - maxStartNanos <= 0) {
+        if (isPassRunning() && resumeNanos - maxStartNanos <= 0) {
             List<Rowset> available = rowsets.stream()
                     .filter(rowset -> belongsToPass(rowset) && !unavailable.contains(rowset))
                     .sorted(Comparator.comparingLong(

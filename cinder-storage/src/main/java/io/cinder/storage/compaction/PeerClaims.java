@@ -52,8 +52,12 @@ final class PeerClaims {
         if (!lateNodeIds.contains(claim.nodeId())) {
             claims.put(replica, claim);
         }
-        Duration timeout = BASE_TIMEOUT.plusMillis(message.sizeBytes() / MIN_BYTES_PER_MILLISECOND);
-        scheduler.schedule(Comparators.min(timeout, MAX_TIMEOUT), () -> expireClaim(replica, claim));
+        scheduler.schedule(computeTimeout(message), () -> expireClaim(replica, claim));
+    }
+
+    /// Returns how long the claimed merge and its transfer may take.
+    static Duration computeTimeout(ClaimMerge message) {
+        return Comparators.min(BASE_TIMEOUT.plusMillis(message.sizeBytes() / MIN_BYTES_PER_MILLISECOND), MAX_TIMEOUT);
     }
 
     /// Returns the rowsets of `replica` that the result of a peer will replace.
