@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Overwriting allocated blocks makes an fsync independent of the file system's journal, and reuses cached pages.
 final class LogFilePool {
-    private static final int ZERO_FILL_BUFFER_BYTES = 256 << 10;
+    /// Linux sizes a file's cached pages by the write that creates them, and each sync then handles a whole page.
+    private static final int ZERO_FILL_BUFFER_BYTES = 16 << 10;
 
     private final Environment environment;
     private final DataDirectory directory;
