@@ -7,6 +7,7 @@ import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.Stripes;
 import io.cinder.protocol.metadata.TabletDescriptor;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +37,14 @@ final class TabletChooser {
     /// Decides where in the window the search starts.
     private long offsetSeed;
 
+    private record Window(int stripeStart, int bucketCount, long start, int size, long firstOffset) {
+        /// Returns the index of a tablet: of the window for the first `size` steps, then of the rest of the stripe.
+        int getIndex(int step) {
+            long offset = step < size ? (firstOffset + step) % size : step;
+            return stripeStart + Math.floorMod(start + offset, bucketCount);
+        }
+    }
+
     TabletChooser(TransactionId transactionId, int nodeCount, Predicate<NodeId> isHealthy) {
         this.transactionId = transactionId;
         this.offsetSeed = transactionId.value();
@@ -60,37 +69,64 @@ final class TabletChooser {
     }
 
     TabletDescriptor chooseTablet(PartitionDescriptor partition) {
-        return chosenTablets.computeIfAbsent(partition.id(), _ -> {
-            int index = findCheapestIndex(partition.tablets(), partition.bucketCount());
-            TabletDescriptor tablet = partition.tablets().get(index);
-            chosenIndexes.add(index);
-            chosenNodeIds.addAll(tablet.replicaNodeIds());
-            return tablet;
-        });
+        TabletDescriptor chosen = chosenTablets.get(partition.id());
+        return chosen != null ? chosen : addChoice(partition, findCheapestIndex(partition));
     }
 
-    private int findCheapestIndex(List<TabletDescriptor> tablets, int bucketCount) {
+    /// Makes the transaction's first choice among `local`, if that has a suitable tablet.
+    ///
+    /// @param versions see [LocalTablets#chooseIndex]
+    void preferLocalTablet(PartitionDescriptor partition, long[] versions, LocalTablets local) {
+        if (chosenTablets.isEmpty()) {
+            Window window = findWindow(partition);
+            int[] indexes = new int[window.size()];
+            Arrays.setAll(indexes, window::getIndex);
+            int index = local.chooseIndex(partition.tablets(), indexes, versions, isHealthy);
+            if (index >= 0) {
+                addChoice(partition, index);
+            }
+        }
+    }
+
+    private TabletDescriptor addChoice(PartitionDescriptor partition, int index) {
+        TabletDescriptor tablet = partition.tablets().get(index);
+        chosenTablets.put(partition.id(), tablet);
+        chosenIndexes.add(index);
+        chosenNodeIds.addAll(tablet.replicaNodeIds());
+        return tablet;
+    }
+
+    private Window findWindow(PartitionDescriptor partition) {
+        int bucketCount = partition.bucketCount();
+        long filledTabletCount = transactionId.value() / TRANSACTIONS_PER_TABLET;
+        int size = Math.clamp(nodeCount, 1, bucketCount);
+        return new Window(
+                new Stripes(partition.tablets().size(), bucketCount)
+                        .getWriteStartIndex(filledTabletCount / bucketCount),
+                bucketCount,
+                filledTabletCount / size * size,
+                size,
+                // Hashed, because a table may get every second ID.
+                Hashing.murmur3_32_fixed().hashLong(offsetSeed).padToLong());
+    }
+
+    private int findCheapestIndex(PartitionDescriptor partition) {
+        List<TabletDescriptor> tablets = partition.tablets();
         // Neighboring partitions have the same nodes at one index, so late rows may enter a full stripe.
         for (int index : chosenIndexes) {
             if (index < tablets.size() && computeCost(tablets.get(index)) == 0) {
                 return index;
             }
         }
-        long filledTabletCount = transactionId.value() / TRANSACTIONS_PER_TABLET;
-        int stripeStart = new Stripes(tablets.size(), bucketCount).getWriteStartIndex(filledTabletCount / bucketCount);
-        int windowSize = Math.clamp(nodeCount, 1, bucketCount);
-        long windowStart = filledTabletCount / windowSize * windowSize;
-        // Hashed, because a table may get every second ID.
-        long firstOffset = Hashing.murmur3_32_fixed().hashLong(offsetSeed).padToLong();
-        int cheapestIndex = stripeStart;
+        Window window = findWindow(partition);
+        int cheapestIndex = window.stripeStart();
         int minCost = Integer.MAX_VALUE;
-        for (int step = 0; step < bucketCount && minCost > 0; step++) {
+        for (int step = 0; step < window.bucketCount() && minCost > 0; step++) {
             // The rest of the stripe is needed only while no tablet so far can commit.
-            if (step >= windowSize && hasHealthyMajority(tablets.get(cheapestIndex))) {
+            if (step >= window.size() && hasHealthyMajority(tablets.get(cheapestIndex))) {
                 break;
             }
-            long offset = step < windowSize ? (firstOffset + step) % windowSize : step;
-            int index = stripeStart + Math.floorMod(windowStart + offset, bucketCount);
+            int index = window.getIndex(step);
             int cost = computeCost(tablets.get(index));
             if (cost < minCost) {
                 cheapestIndex = index;

@@ -8,7 +8,9 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Futures;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.TableDescriptor;
@@ -149,8 +151,25 @@ final class TabletRouter {
         int nodeCount = context.node().metadata().getCachedNodes().size();
         if (isWholeLoad && context.smallWrites().recordLoad(mainPartition.id(), largest.rowCount(), nodeCount)) {
             chooser.followPartition(mainPartition.id());
+        } else {
+            preferLocalTablet(mainPartition);
         }
         chooser.chooseTablets(mainPartition, Lists.transform(segments, this::getPartition));
+    }
+
+    /// Before incremental snapshots, those that the preference needs would each list every tablet of the table.
+    private void preferLocalTablet(PartitionDescriptor partition) {
+        if (!Feature.CATALOG_DELTAS.isEnabled(
+                context.node().metadata().getCachedCatalog().featureLevel())) {
+            return;
+        }
+        PartitionSnapshot known = table.partitions().get(partition.key());
+        chooser.preferLocalTablet(
+                partition, known == null ? new long[0] : known.tabletVersions(), context.localTablets());
+        if (context.localTablets().takeSnapshotRequest()) {
+            // It updates the cache from which later transactions take the table.
+            Futures.addCallback(context.refreshTable(getTable().id()), context.getScheduler(), _ -> {}, _ -> {});
+        }
     }
 
     void restorePart(TransactionStatus.Part part) {
@@ -167,7 +186,9 @@ final class TabletRouter {
 
     /// Adopts the current placement of the touched tablets. A tablet that no longer exists makes the commit abort.
     void updatePlacement(TableSnapshot currentTable) {
- if (parts.isEmpty()) { return; }
+        if (parts.isEmpty()) {
+            return;
+        }
         for (PartitionSnapshot partition : currentTable.partitions().values()) {
             for (TabletDescriptor tablet : partition.descriptor().listAllTablets()) {
                 TabletPart part = parts.get(tablet.id());

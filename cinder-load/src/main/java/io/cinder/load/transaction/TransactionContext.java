@@ -35,6 +35,7 @@ record TransactionContext(
         PushClient pushClient,
         RunningTransactions running,
         SmallWriteCounter smallWrites,
+        LocalTablets localTablets,
         Counter droppedPrepares,
         Counter deferredPrepares) {
     private static final Logger LOG = LoggerFactory.getLogger(TransactionContext.class);

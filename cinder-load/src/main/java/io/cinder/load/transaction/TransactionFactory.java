@@ -58,6 +58,7 @@ public final class TransactionFactory {
                 new PushClient(node.environment().scheduler(), node.coordinator(), config.coordinatorTimeout()),
                 new RunningTransactions(),
                 new SmallWriteCounter(),
+                new LocalTablets(node.incarnation().nodeId()),
                 droppedPrepares,
                 deferredPrepares);
         node.rpc().registerReceiver(ReportOpenTransactions.class, (_, report) -> context.abortOrphans(report));

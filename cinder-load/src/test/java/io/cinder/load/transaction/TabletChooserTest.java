@@ -18,6 +18,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TabletChooserTest {
     private static final int CLUSTER_SIZE = 24;
@@ -50,6 +52,35 @@ class TabletChooserTest {
         assertThat(Set.copyOf(choices)).hasSize(CLUSTER_SIZE);
         assertThat(counter.recordLoad(new PartitionId(99), 10_000, CLUSTER_SIZE))
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 8, CLUSTER_SIZE})
+    void prefersLocalTabletsWithoutFillingThoseOfBusyLoaders(int loaderCount) {
+        List<LocalTablets> loaders = IntStream.range(0, loaderCount)
+                .mapToObj(index -> new LocalTablets(new NodeId(index)))
+                .toList();
+        long[] versions = new long[partition.tablets().size()];
+        long[][] snapshots = new long[loaderCount][0];
+        int loadCount = 24_000;
+        int localCount = 0;
+        int snapshotCount = 0;
+        for (int id = 0; id < loadCount; id++) {
+            int loaderIndex = id % loaderCount;
+            var chooser = new TabletChooser(new TransactionId(id), CLUSTER_SIZE, _ -> true);
+            chooser.preferLocalTablet(partition, snapshots[loaderIndex], loaders.get(loaderIndex));
+            TabletDescriptor tablet = chooser.chooseTablet(partition);
+            versions[(int) tablet.id().value()]++;
+            localCount += tablet.replicaNodeIds().contains(new NodeId(loaderIndex)) ? 1 : 0;
+            if (loaders.get(loaderIndex).takeSnapshotRequest()) {
+                snapshots[loaderIndex] = versions.clone();
+                snapshotCount++;
+            }
+        }
+
+        assertThat(LongStream.of(versions).max().orElseThrow()).isLessThan(3 * loadCount / CLUSTER_SIZE / 2);
+        assertThat(snapshotCount).isLessThan(loadCount / 60);
+        assertThat(localCount).isGreaterThan(loaderCount == CLUSTER_SIZE ? 9 * loadCount / 10 : 0);
     }
 
     @Test

@@ -153,7 +153,8 @@ public final class Compactor {
         int segmentCount = CompactionPolicy.countUnmerged(replica.getSegmentCounts());
         Candidate candidate = candidates.get(replica);
         // The last rank starts its merge at this count, so a lower one is no backlog.
- if (candidate == null || segmentCount <= config.activeSegmentCount() * (1 + RANK_SEGMENT_COUNT_RATIO * MAX_RANK)) {
+        if (candidate == null
+                || segmentCount <= config.activeSegmentCount() * (1 + RANK_SEGMENT_COUNT_RATIO * MAX_RANK)) {
             return segmentCount;
         }
         Set<Rowset> merging = findMergingRowsets(candidate);
@@ -196,7 +197,8 @@ public final class Compactor {
             Candidate candidate = candidates.get(replica);
             // Of replicas that have started at the same time, the first rank continues.
             if (candidate != null && (candidate.runningCount == 0 || getRank(replica) > 0)) {
-                candidate.deferred.recordPeerClaim(claim, environment.scheduler().getNanoTime());
+                candidate.deferred.recordPeerClaim(
+                        claim, environment.scheduler().getNanoTime());
             }
         }
     }

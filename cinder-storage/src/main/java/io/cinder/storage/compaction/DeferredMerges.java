@@ -1,14 +1,13 @@
 package io.cinder.storage.compaction;
 
-import io.cinder.protocol.replica.ClaimMerge;
-import io.cinder.storage.segment.VersionSet;
-
 import com.google.common.collect.Iterables;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.replica.ClaimMerge;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
 import io.cinder.storage.replica.SegmentCounts;
 import io.cinder.storage.replica.SizeClass;
+import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -39,14 +38,14 @@ final class DeferredMerges {
     private long passVersion;
 
     /// The running pass starts no merge before this time.
- private long resumeNanos;
+    private long resumeNanos;
     private long startNanos;
     private long startScanCount;
 
     DeferredMerges(Replica replica, CompactionConfig config, long nowNanos) {
         this.replica = replica;
         this.config = config;
- resumeNanos = nowNanos;
+        resumeNanos = nowNanos;
         restartDeferral(nowNanos);
     }
 
@@ -103,7 +102,9 @@ final class DeferredMerges {
         VersionSet versions = VersionSet.fromArray(claim.versionRanges());
         long endNanos = nowNanos + PeerClaims.computeTimeout(claim).toNanos();
         if (endNanos - resumeNanos > 0
-                && Iterables.any(replica.getRowsets(), rowset -> rowset.isDeferred() && rowset.getVersions().intersects(versions))) {
+                && Iterables.any(
+                        replica.getRowsets(),
+                        rowset -> rowset.isDeferred() && rowset.getVersions().intersects(versions))) {
             resumeNanos = endNanos;
         }
     }
