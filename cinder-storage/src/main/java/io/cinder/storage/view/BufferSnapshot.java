@@ -185,7 +185,7 @@ public final class BufferSnapshot {
                 for (EncodedSegment delta : hasOverflowed
                         ? List.<EncodedSegment>of()
                         : encoder.get().encodeBatch(layout.schema, rows)) {
-                    slices.addDelta(SliceMap.padDelta(delta.bytes()), 1, other -> other == hash);
+                    SliceMap.selectRuns(SliceMap.padDelta(delta.bytes()), other -> other == hash).forEach(run -> slices.addDelta(run, 1));
                 }
             } catch (CinderException _) {
                 hasOverflowed = true;

@@ -1,5 +1,7 @@
 package io.cinder.storage.view;
 
+import java.util.ArrayList;
+
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.nio.ByteBuffer;
@@ -94,16 +96,17 @@ final class Generation {
     <T extends @Nullable Object> T readSlices(long position, LongPredicate filter, Function<SliceMap, T> reader) {
         return inspectSlices(_ -> {
             int sign = position < appliedPosition ? -1 : 1;
-            List<ByteBuffer> deltas = List.copyOf(deltasByPosition
+            List<ByteBuffer> deltas = new ArrayList<>();
+            deltasByPosition
                     .subMap(Math.min(position, appliedPosition), false, Math.max(position, appliedPosition), true)
-                    .values());
+                    .forEach((_, delta) -> deltas.addAll(SliceMap.selectRuns(delta, filter)));
             checkReadable(position);
-            deltas.forEach(delta -> addDelta(delta, sign, filter));
+            deltas.forEach(delta -> addDelta(delta, sign));
             checkReadable(Long.MAX_VALUE);
             try {
                 return reader.apply(slices);
             } finally {
-                deltas.forEach(delta -> addDelta(delta, -sign, filter));
+                deltas.forEach(delta -> addDelta(delta, -sign));
             }
         });
     }
@@ -113,7 +116,7 @@ final class Generation {
         if (next == null || next.getKey() > maxPosition) {
             return false;
         }
-        addDelta(next.getValue(), 1, null);
+        addDelta(next.getValue(), 1);
         appliedPosition = next.getKey();
         sizeBytes = slices.getSizeBytes();
         return true;
@@ -127,9 +130,9 @@ final class Generation {
         }
     }
 
-    private void addDelta(ByteBuffer delta, int sign, @Nullable LongPredicate filter) {
+    private void addDelta(ByteBuffer delta, int sign) {
         try {
-            slices.addDelta(delta, sign, filter);
+            slices.addDelta(delta, sign);
         } catch (CinderException _) {
             // A total has overflowed. The base rows, unlike a buffer, can keep such rows apart.
             isInvalid = true;

@@ -1,5 +1,7 @@
 package io.cinder.storage.view;
 
+import java.util.ArrayList;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
@@ -69,12 +71,27 @@ final class SliceMap {
         return slicesByHash.get(hash);
     }
 
-    /// Adds the runs of a delta whose hashes pass `filter`. After an exception, the map is invalid.
+    /// Returns the runs of `delta` whose hashes pass `filter`, as deltas that share its array.
+    static List<ByteBuffer> selectRuns(ByteBuffer delta, LongPredicate filter) {
+        List<ByteBuffer> runs = new ArrayList<>();
+        byte[] bytes = delta.array();
+        int endOffset = delta.arrayOffset() + delta.limit();
+        for (int offset = delta.arrayOffset() + delta.position(); offset < endOffset; ) {
+            int runBytes = DeltaLayout.RUN_HEADER_BYTES + Words.readInt(bytes, offset + Long.BYTES);
+            if (filter.test(Words.readWord(bytes, offset))) {
+                runs.add(ByteBuffer.wrap(bytes, offset, runBytes));
+            }
+            offset += runBytes;
+        }
+        return runs;
+    }
+
+    /// Adds the rows of a delta. After an exception, the map is invalid.
     ///
     /// @param padded its array continues for [DeltaLayout#PADDING_BYTES]
     /// @param sign -1 to subtract them, and otherwise 1
-    /// @param filter null for all runs
-    void addDelta(ByteBuffer padded, int sign, @Nullable LongPredicate filter) {
+    
+    void addDelta(ByteBuffer padded, int sign) {
         byte[] delta = padded.array();
         long[] rows = block;
         int wordCount = layout.wordCount;
@@ -83,10 +100,7 @@ final class SliceMap {
         while (offset < padded.arrayOffset() + padded.limit()) {
             long hash = Words.readWord(delta, offset);
             int runEnd = offset + DeltaLayout.RUN_HEADER_BYTES + Words.readInt(delta, offset + Long.BYTES);
-            if (filter != null && !filter.test(hash)) {
-                offset = runEnd;
-                continue;
-            }
+            
             offset += DeltaLayout.RUN_HEADER_BYTES;
             long bits = Words.readWord(delta, offset);
             offset += DeltaLayout.getWordLength(bits);
