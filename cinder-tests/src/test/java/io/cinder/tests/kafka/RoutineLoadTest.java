@@ -54,6 +54,25 @@ class RoutineLoadTest extends RoutineLoadTestBase {
     }
 
     @Test
+    void commitsDeltasOfMaterializedView() throws Exception {
+        try (TopicFixture topic = createTopic(2)) {
+            String query = "SELECT id % 2, COUNT(*), SUM(id) FROM events GROUP BY 1";
+            topic.executeStatement("CREATE MATERIALIZED VIEW totals AS " + query);
+            topic.createJob("COLUMNS (id)", TopicFixture.FROM_BEGINNING);
+            for (int round = 1; round <= 3; round++) {
+                topic.sendValues(0, List.of("1", "2"));
+                topic.sendValues(1, List.of("3"));
+                assertThat(topic.readIdsWhenCaughtUp()).hasSize(3 * round);
+
+                assertThat(topic.queryRows("EXPLAIN " + query)).contains("Materialized view 'totals' is used");
+                assertThat(topic.queryRows(query + " ORDER BY 1"))
+                        .containsExactly("0|%d|%d".formatted(round, 2 * round), "1|%d|%d".formatted(2 * round, 4 * round));
+            }
+            
+        }
+    }
+
+    @Test
     void mapsFiltersAndStartsAtATime() throws Exception {
         try (var topic = createTopic(2);
                 KafkaProducer<String, String> producer = topic.createProducer(Map.of())) {
