@@ -116,6 +116,7 @@ final class QueryPlanner {
         PlanNode distributed = new TopGroupsPlanner(
                         countNodes,
                         gather -> views.readsView(gather) && countTablets.applyAsInt(gather) == 1,
+                        views::readsOneViewKey,
                         views::isZeroTest)
                 .addTopGroups(new JoinDistributor(estimator, countNodes, countTablets, broadcastsGroups)
                         .distributeJoins(ordered));

@@ -1,6 +1,10 @@
 package io.cinder.query.operator;
 
+import com.google.common.collect.ImmutableList;
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.Aggregation;
@@ -11,6 +15,7 @@ import io.cinder.sql.expression.TypeRules;
 import io.cinder.sql.expression.Vectors;
 import io.cinder.storage.view.BufferSnapshot;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -35,6 +40,9 @@ public final class CachedTopGroupsOperator implements Operator {
         Operator openScan(PlanNode.TabletScan scan, ExecutionContext context);
     }
 
+    /// @param hasStoredRows false if the tablet has no version yet
+    public record Tablet(BufferSnapshot buffer, boolean hasStoredRows, StoredRows storedRows) {}
+
     private final PlanNode.CachedTopGroups plan;
     private final PlanNode.Aggregate aggregate;
     private final PlanNode.TabletScan scan;
@@ -49,24 +57,48 @@ public final class CachedTopGroupsOperator implements Operator {
     /// The rows that the search has read, for `EXPLAIN ANALYZE`.
     private long storedRowCount;
 
-    /// @param hasStoredRows false if the tablet has no version yet
-    public CachedTopGroupsOperator(
-            PlanNode.CachedTopGroups plan,
-            BufferSnapshot buffer,
-            boolean hasStoredRows,
-            StoredRows storedRows,
-            LongSupplier nanoClock,
-            ExecutionContext context) {
+    private CachedTopGroupsOperator(
+            PlanNode.CachedTopGroups plan, Tablet tablet, LongSupplier nanoClock, ExecutionContext context) {
         this.plan = plan;
-        this.buffer = buffer;
-        this.storedRows = storedRows;
+        buffer = tablet.buffer();
+        storedRows = tablet.storedRows();
         this.nanoClock = nanoClock;
         this.context = context;
         aggregate = (PlanNode.Aggregate) plan.input();
         scan = PlanNode.Gather.findScan(aggregate);
-        context.profile().addFragment(aggregate);
-        step = () -> continueWith(
-                createSearch().map(search -> searchCache(search, hasStoredRows)).orElseGet(this::aggregateAllRows));
+
+        step = () -> continueWith(createSearch()
+                .map(search -> searchCache(search, tablet.hasStoredRows()))
+                .orElseGet(this::aggregateAllRows));
+    }
+
+    /// Returns the groups of one tablet after another, until `takeTablet` has none.
+    public static Operator readTablets(
+            PlanNode.CachedTopGroups plan,
+            Supplier<Optional<Tablet>> takeTablet,
+            LongSupplier nanoClock,
+            ExecutionContext context) {
+        context.profile().addFragment(plan.input());
+        return new Operator() {
+            private Operator groups = EMPTY;
+            private ExecutionContext tabletContext = context.openChild();
+
+            @Override
+            public @Nullable ColumnBatch readBatch() {
+                ColumnBatch batch = groups.readBatch();
+                while (batch == null) {
+                    tabletContext.memory().close();
+                    Optional<Tablet> tablet = takeTablet.get();
+                    if (tablet.isEmpty()) {
+                        return null;
+                    }
+                    tabletContext = context.openChild();
+                    groups = new CachedTopGroupsOperator(plan, tablet.get(), nanoClock, tabletContext);
+                    batch = groups.readBatch();
+                }
+                return batch;
+            }
+        };
     }
 
     @Override
@@ -80,10 +112,7 @@ public final class CachedTopGroupsOperator implements Operator {
     }
 
     private Optional<BufferSnapshot.TopGroupsSearch> createSearch() {
-        List<Integer> hashColumnIds = buffer.getSchema().hashColumnIds();
-        long[] hashes = hashColumnIds.isEmpty()
-                ? new long[1]
-                : HashKeys.computeHashes(scan, hashColumnIds).orElse(new long[0]);
+
         Aggregation total = aggregate
                 .aggregations()
                 .get(plan.columnIndex() - aggregate.keys().size());
@@ -99,9 +128,10 @@ public final class CachedTopGroupsOperator implements Operator {
         Set<Integer> conditionColumns = new HashSet<>();
         scan.conditions().forEach(condition -> conditionColumns.addAll(listColumnIds(condition)));
         return totalColumn
-                .filter(column ->
-                        hashes.length == 1 && buffer.canSearchTopGroups(conditionColumns, groupColumns, column))
-                .map(column -> buffer.searchTopGroups(hashes[0], column, plan.limit()));
+                .filter(column -> buffer.canSearchTopGroups(conditionColumns, groupColumns, column))
+                .flatMap(
+                        column -> HashKeys.findOnlyHash(scan, buffer.getSchema().hashColumnIds())
+                                .map(hash -> buffer.searchTopGroups(hash, column, plan.limit())));
     }
 
     /// Returns the column of the view that `value`, over the result of `input`, passes on unchanged.
@@ -210,17 +240,28 @@ public final class CachedTopGroupsOperator implements Operator {
 
     /// A total of 0 can stand for NULL, or for a group without rows, so only a positive one excludes other groups.
     private ColumnBatch selectHighest(ColumnBatch groups) {
-        if (groups.getRowCount() <= plan.limit()) {
+        if (groups.getRowCount() <= plan.limit() && !plan.hasBounds()) {
             return groups;
         }
         long[] totals = TruncateGroupsOperator.readTotals(groups, plan.columnIndex());
-        long lowestTotal = TruncateGroupsOperator.findHighest(totals, plan.limit());
-        return lowestTotal <= 0
+        long lowestTotal = Math.max(0, TruncateGroupsOperator.findHighest(totals, plan.limit()));
+        ColumnBatch highest = lowestTotal == 0
                 ? groups
                 : Vectors.gatherRows(
                         groups,
                         IntStream.range(0, totals.length)
                                 .filter(row -> totals[row] >= lowestTotal)
                                 .toArray());
+        return plan.hasBounds() ? appendBounds(highest, lowestTotal) : highest;
+    }
+
+    private static ColumnBatch appendBounds(ColumnBatch groups, long bound) {
+        var bounds = new LongVector(DataType.BIGINT, groups.getRowCount());
+        Arrays.fill(bounds.getValues(), bound);
+        var columns = ImmutableList.<ColumnVector>builder()
+                .addAll(groups.getVectors())
+                .add(bounds)
+                .build();
+        return TruncateGroupsOperator.appendErrorBound(new ColumnBatch(columns, groups.getRowCount()), bound);
     }
 }

@@ -6,23 +6,29 @@ import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
+import io.cinder.core.schema.DataType;
 import io.cinder.query.plan.Aggregation;
 import io.cinder.query.plan.OrderKey;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.plan.PlanNode.Gather;
 import io.cinder.sql.expression.Expression;
+import io.cinder.sql.expression.Vectors;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 /// Finds the groups with the highest totals without moving all groups.
 ///
 /// In a first scan, replicas may return only their highest groups, with a bound on what they omit. If none omits a
 /// group, that scan is the result. Otherwise the bound selects the candidates, and a second scan computes only these.
 /// If it does not exclude enough groups, the second scan computes all. The result is exact in each case.
+///
+/// The tablets of a view first return their cached top groups. That suffices if each has all groups within the
+/// limit.
 
 final class TopGroupsOperator implements Operator {
     /// If totals follow Zipf's law, the bound is then about a tenth of the last total within the limit.
@@ -30,6 +36,11 @@ final class TopGroupsOperator implements Operator {
 
     /// With a small limit, a replica's ranks differ much from the overall ones.
     private static final int MIN_KEPT_COUNT = 500;
+
+    /// A group within the limit of a period is nearly always within twice that limit on each of its days.
+    private static final int CACHED_GROUPS_PER_RESULT = 2;
+
+    private static final int MIN_CACHED_COUNT = 100;
 
     private final PlanNode.TopGroups plan;
     private final PlanNode.Aggregate merge;
@@ -58,7 +69,9 @@ final class TopGroupsOperator implements Operator {
     @Override
     public @Nullable ColumnBatch readBatch() {
         if (output == null) {
-            output = runScans();
+            ColumnBatch cached = plan.triesCachedGroups() ? mergeCachedGroups() : null;
+            errorBound = 0;
+            output = cached == null ? runScans() : new SliceOperator(cached);
         }
         return output.readBatch();
     }
@@ -75,13 +88,66 @@ final class TopGroupsOperator implements Operator {
         return createInput.apply(secondScan);
     }
 
-    /// Returns the merged groups, and sets `errorBound`.
-    private Operator runFirstScan(ExecutionContext scanContext) {
+    /// Returns null if a group that some tablet omits may be within the limit.
+    private @Nullable ColumnBatch mergeCachedGroups() {
+        int cachedCount = Math.max(MIN_CACHED_COUNT, CACHED_GROUPS_PER_RESULT * plan.limit());
+        Gather cached = gather.withFragment(
+                new PlanNode.CachedTopGroups(gather.fragment(), getPartialIndex(), cachedCount, /* hasBounds= */ true));
+        var tabletBound = new Expression.Reference(gather.getTypes().size(), DataType.BIGINT);
+        List<Aggregation> calls = new ArrayList<>(merge.aggregations());
+        calls.add(Aggregation.of(Aggregation.Kind.SUM, List.of(tabletBound), false));
+        var withBounds = new PlanNode.Aggregate(cached, merge.keys(), calls, /* partial= */ false);
+        ExecutionContext scanContext = context.openChild();
+        Operator input = createInput.apply(cached);
+        Operator merged = new MergeAggregateOperator(
+                        () -> takeErrorBound(input.readBatch()), withBounds, scanContext, runInParallel)
+                .mergeInput();
+        ColumnBatch groups = bufferRows(merged, withBounds.getTypes(), scanContext);
+        int columnCount = merge.getTypes().size();
+        int[] rows = selectExactGroups(
+                TruncateGroupsOperator.readTotals(groups, plan.columnIndex()),
+                TruncateGroupsOperator.readTotals(groups, columnCount));
+        if (rows == null) {
+            scanContext.memory().close();
+            return null;
+        }
+        return Vectors.gatherRows(
+                new ColumnBatch(groups.getVectors().subList(0, columnCount), groups.getRowCount()), rows);
+    }
+
+    /// `errorBound` is the sum of the bounds of all tablets.
+    ///
+    /// @param presentBounds for each group, the sum of those of the tablets that have returned it
+    private int @Nullable [] selectExactGroups(long[] totals, long[] presentBounds) {
+        int[] exactRows = IntStream.range(0, totals.length)
+                .filter(row -> presentBounds[row] == errorBound)
+                .toArray();
+        if (errorBound == 0) {
+            return exactRows;
+        }
+        long threshold = TruncateGroupsOperator.findHighest(
+                Arrays.stream(exactRows).mapToLong(row -> totals[row]).toArray(), plan.limit());
+        boolean excludesOthers = threshold > errorBound
+                && IntStream.range(0, totals.length)
+                        .allMatch(row -> presentBounds[row] == errorBound
+                                || LongMath.saturatedAdd(totals[row], errorBound - presentBounds[row]) < threshold);
+        return excludesOthers
+                ? Arrays.stream(exactRows)
+                        .filter(row -> totals[row] >= threshold)
+                        .toArray()
+                : null;
+    }
+
+    private int getPartialIndex() {
         Aggregation total =
                 merge.aggregations().get(plan.columnIndex() - merge.keys().size());
-        int partialIndex = ((Expression.Reference) total.arguments().getFirst()).columnIndex();
+        return ((Expression.Reference) total.arguments().getFirst()).columnIndex();
+    }
+
+    /// Returns the merged groups, and sets `errorBound`.
+    private Operator runFirstScan(ExecutionContext scanContext) {
         Operator truncated = createInput.apply(gather.withFragment(
-                new PlanNode.TruncateGroups(gather.fragment(), partialIndex, keptCount, plan.nodeCount())));
+                new PlanNode.TruncateGroups(gather.fragment(), getPartialIndex(), keptCount, plan.nodeCount())));
         var merged = new MergeAggregateOperator(
                 () -> takeErrorBound(truncated.readBatch()), merge, scanContext, runInParallel);
         return merged.mergeInput();
@@ -102,8 +168,12 @@ final class TopGroupsOperator implements Operator {
     private ColumnBatch readHighestGroups(Operator groups, ExecutionContext scanContext) {
         var order = new OrderKey(plan.columnIndex(), /* descending= */ true, /* nullsFirst= */ false);
         var sorted = new SortOperator(groups, new PlanNode.Sort(merge, List.of(order), keptCount), scanContext);
-        var buffer = new RowBuffer(merge.getTypes(), scanContext);
-        for (ColumnBatch batch = sorted.readBatch(); batch != null; batch = sorted.readBatch()) {
+        return bufferRows(sorted, merge.getTypes(), scanContext);
+    }
+
+    private static ColumnBatch bufferRows(Operator rows, List<DataType> types, ExecutionContext scanContext) {
+        var buffer = new RowBuffer(types, scanContext);
+        for (ColumnBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
             buffer.appendBatch(batch);
         }
         return buffer.getRows();

@@ -99,7 +99,7 @@ final class TruncateGroupsOperator implements Operator {
         return highest[count];
     }
 
-    private static ColumnBatch appendErrorBound(ColumnBatch groups, long errorBound) {
+    static ColumnBatch appendErrorBound(ColumnBatch groups, long errorBound) {
         var bounds = new LongVector(DataType.BIGINT, Math.max(1, groups.getRowCount()));
         bounds.getValues()[0] = errorBound;
         List<ColumnVector> vectors = new ArrayList<>(groups.getVectors());

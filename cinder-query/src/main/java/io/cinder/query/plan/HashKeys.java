@@ -13,6 +13,15 @@ public final class HashKeys {
 
     private HashKeys() {}
 
+    /// Returns the hash that all matching rows have. Without hash columns, that is 0.
+    public static Optional<Long> findOnlyHash(PlanNode.TabletScan scan, List<Integer> hashColumnIds) {
+        return hashColumnIds.isEmpty()
+                ? Optional.of(0L)
+                : computeHashes(scan, hashColumnIds)
+                        .filter(hashes -> hashes.length == 1)
+                        .map(hashes -> hashes[0]);
+    }
+
     /// Returns the hashes of those values, or nothing unless the conditions restrict every column to a few.
     public static Optional<long[]> computeHashes(PlanNode.TabletScan scan, List<Integer> hashColumnIds) {
         List<DataType> types = new ArrayList<>();

@@ -157,8 +157,10 @@ public sealed interface PlanNode {
     /// @param input an [Aggregate] that merges a [Gather]
     /// @param columnIndex a count or an exact sum
     /// @param nodeCount the nodes that run the fragment
+    /// @param triesCachedGroups whether it first merges the [CachedTopGroups] of the tablets of a view
     @TypeId(15)
-    record TopGroups(PlanNode input, int columnIndex, int limit, int nodeCount) implements PlanNode {}
+    record TopGroups(PlanNode input, int columnIndex, int limit, int nodeCount, boolean triesCachedGroups)
+            implements PlanNode {}
 
     /// Of each batch of a partial aggregate, all groups or the `keptCount` with the highest values in one column.
     /// A further column has the *error bound*. It is 0 if no group is omitted, and otherwise exceeds the
@@ -178,12 +180,14 @@ public sealed interface PlanNode {
     @TypeId(1000)
     record Shared(PlanNode input, int sharingId) implements PlanNode {}
 
-    /// The complete groups of one tablet of a materialized view, among them all that no `limit` others exceed in one
-    /// column. The replica keeps the highest groups of its stored rows, and adds its buffered deltas.
+    /// The complete groups of each tablet of a materialized view, among them all that no `limit` others exceed in
+    /// one column. The replica keeps the highest groups of its stored rows, and adds its buffered deltas.
     ///
     /// @param input a partial [Aggregate] of counts, exact sums, minima and maxima
+    /// @param hasBounds adds two columns with a total that each omitted group of the tablet is below, or 0 if none
+    ///     is omitted: one in all of the tablet's rows, and one only in its first
     @TypeId(1250)
-    record CachedTopGroups(PlanNode input, int columnIndex, int limit) implements PlanNode {}
+    record CachedTopGroups(PlanNode input, int columnIndex, int limit, boolean hasBounds) implements PlanNode {}
 
     /// The rows whose hash of `keys` is in one of `count` equal ranges.
     @TypeId(1600)
@@ -242,8 +246,11 @@ public sealed interface PlanNode {
             case UnionAll union -> new UnionAll(inputs, union.types());
             case Window window -> new Window(inputs.getFirst(), window.call());
             case Broadcast broadcast -> new Broadcast(inputs.getFirst(), broadcast.maxRowCount());
-            case TopGroups top -> new TopGroups(inputs.getFirst(), top.columnIndex(), top.limit(), top.nodeCount());
-            case CachedTopGroups top -> new CachedTopGroups(inputs.getFirst(), top.columnIndex(), top.limit());
+            case TopGroups top ->
+                new TopGroups(
+                        inputs.getFirst(), top.columnIndex(), top.limit(), top.nodeCount(), top.triesCachedGroups());
+            case CachedTopGroups top ->
+                new CachedTopGroups(inputs.getFirst(), top.columnIndex(), top.limit(), top.hasBounds());
             case TruncateGroups step ->
                 new TruncateGroups(inputs.getFirst(), step.columnIndex(), step.keptCount(), step.nodeCount());
             case Shared shared -> new Shared(inputs.getFirst(), shared.sharingId());
@@ -266,7 +273,6 @@ public sealed interface PlanNode {
                     Limit _,
                     Broadcast _,
                     TopGroups _,
-                    CachedTopGroups _,
                     Shared _,
                     SelectPartition _,
                     Exchange _ -> getInputs().getFirst().getTypes();
@@ -284,6 +290,11 @@ public sealed interface PlanNode {
             case UnionAll union -> union.types();
             case EncodedRows rows -> rows.types();
             case Window window -> appendType(window.input(), window.call().type());
+            case CachedTopGroups top ->
+                top.hasBounds()
+                        ? ImmutableList.copyOf(
+                                Iterables.concat(top.input().getTypes(), List.of(DataType.BIGINT, DataType.BIGINT)))
+                        : top.input().getTypes();
             case TruncateGroups truncation -> appendType(truncation.input(), DataType.BIGINT);
             case TopRows top -> top.partial() ? top.input().getTypes() : appendType(top.input(), DataType.BIGINT);
         };

@@ -14,9 +14,13 @@ import java.util.function.ToIntFunction;
 ///
 /// @param countNodes returns the number of nodes that run a fragment
 /// @param readsOneViewTablet whether a fragment runs on exactly one tablet of a materialized view
+/// @param readsOneViewKey whether a fragment reads one value of the hash columns of a view, in any partitions
 /// @param isZeroTest whether a condition is false only for groups whose total is 0
 public record TopGroupsPlanner(
-        ToIntFunction<Gather> countNodes, Predicate<Gather> readsOneViewTablet, Predicate<Expression> isZeroTest) {
+        ToIntFunction<Gather> countNodes,
+        Predicate<Gather> readsOneViewTablet,
+        Predicate<Gather> readsOneViewKey,
+        Predicate<Expression> isZeroTest) {
     /// Above this, replicas would omit few of their groups.
     private static final int MAX_LIMIT = 2_000;
 
@@ -52,20 +56,26 @@ public record TopGroupsPlanner(
                 && gather.listSteps().stream().noneMatch(PlanNode.Join.class::isInstance))) {
             return node;
         }
-        if (!readsOneViewTablet.test(gather)
-                || aggregate.aggregations().stream().anyMatch(Aggregation::hasSketch)) {
-            return new PlanNode.TopGroups(aggregate, columnIndex, limit, countNodes.applyAsInt(gather));
+        boolean hasSketch = aggregate.aggregations().stream().anyMatch(Aggregation::hasSketch);
+        if (!readsOneViewTablet.test(gather) || hasSketch) {
+            return new PlanNode.TopGroups(
+                    aggregate,
+                    columnIndex,
+                    limit,
+                    countNodes.applyAsInt(gather),
+                    !hasSketch && readsOneViewKey.test(gather));
         }
         Aggregation total =
                 aggregate.aggregations().get(columnIndex - aggregate.keys().size());
         int partialIndex = ((Expression.Reference) total.arguments().getFirst()).columnIndex();
         return convertStates(
-                aggregate, gather.withFragment(new PlanNode.CachedTopGroups(gather.fragment(), partialIndex, limit)));
+                aggregate,
+                gather.withFragment(
+                        new PlanNode.CachedTopGroups(gather.fragment(), partialIndex, limit, /* hasBounds= */ false)));
     }
 
-    /// Returns the result of `merge` for an `input` that has each group once. The state of a count, a sum, a minimum or
-    /// a
-    /// maximum is then its result.
+    /// Returns the result of `merge` for an `input` that has each group once. The state of a count, a sum, a
+    /// minimum or a maximum is then its result.
     private static PlanNode convertStates(PlanNode.Aggregate merge, Gather input) {
         List<Expression> outputs = new ArrayList<>(merge.keys());
         merge.aggregations()

@@ -1,6 +1,5 @@
 package io.cinder.query.scan;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.TabletId;
@@ -83,10 +82,17 @@ final class RowGroupQueue {
         return Lists.transform(disks, DiskQueue::workers);
     }
 
-    /// Takes the only tablet of the scan as a whole, unless another task has.
-    Optional<OpenTablet> takeOnlyTablet() {
-        return Iterables.getOnlyElement(Iterables.concat(Lists.transform(disks, DiskQueue::tablets)))
-                .takeTablet();
+    /// Takes a tablet as a whole, unless all are taken.
+    Optional<OpenTablet> takeWholeTablet() {
+        for (DiskQueue disk : disks) {
+            while (!disk.isEmpty()) {
+                Optional<OpenTablet> tablet = disk.takeNextTablet().takeTablet();
+                if (tablet.isPresent()) {
+                    return tablet;
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     /// Returns a queue with the stored rows of a taken tablet of a materialized view, for any scan of it.

@@ -110,18 +110,15 @@ final class ScanTask {
                     : Operator.concatenateOperators(
                             List.of(ViewRowsOperator.readBuffers(scan, buffers, context), stored));
         }
-        return rowGroups
-                .takeOnlyTablet()
-                .<Operator>map(tablet -> new CachedTopGroupsOperator(
-                        top,
-                        requireNonNull(tablet.buffer()),
-                        tablet.request().version() > 0,
-                        (scan, scanContext) -> {
-                            cursor = rowGroups.selectStoredRows(tablet, scan).openCursor();
-                            return new TabletScanOperator(scan, cursor, scanContext);
-                        },
-                        nanoClock,
-                        context))
-                .orElse(Operator.EMPTY);
+        return CachedTopGroupsOperator.readTablets(
+                top, () -> rowGroups.takeWholeTablet().map(this::describeViewTablet), nanoClock, context);
+    }
+
+    private CachedTopGroupsOperator.Tablet describeViewTablet(OpenTablet tablet) {
+        return new CachedTopGroupsOperator.Tablet(
+                requireNonNull(tablet.buffer()), tablet.request().version() > 0, (scan, context) -> {
+                    cursor = rowGroups.selectStoredRows(tablet, scan).openCursor();
+                    return new TabletScanOperator(scan, cursor, context);
+                });
     }
 }

@@ -105,6 +105,16 @@ public final class ViewRewriter {
                 .isPresent();
     }
 
+    /// Returns whether `gather` reads a view, and only one value of its hash columns.
+    public boolean readsOneViewKey(PlanNode.Gather gather) {
+        List<Integer> hashColumnIds = requireNonNull(tables.get(gather.tableName()))
+                .descriptor()
+                .getSchema()
+                .hashColumnIds();
+        return readsView(gather)
+                && HashKeys.findOnlyHash(gather.getScan(), hashColumnIds).isPresent();
+    }
+
     /// Returns whether this rewriter has created `condition`, to find the groups whose sums are 0 for lack of values.
     public boolean isZeroTest(Expression condition) {
         return zeroTests.contains(condition);

@@ -1,10 +1,9 @@
 package io.cinder.storage.view;
 
-import java.util.ArrayList;
-
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentNavigableMap;

@@ -1,18 +1,16 @@
 package io.cinder.storage.view;
 
-import java.util.ArrayList;
-
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.cinder.core.batch.Words;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /// The slices of some deltas of one tablet. Not thread-safe.
 ///
@@ -90,7 +88,7 @@ final class SliceMap {
     ///
     /// @param padded its array continues for [DeltaLayout#PADDING_BYTES]
     /// @param sign -1 to subtract them, and otherwise 1
-    
+
     void addDelta(ByteBuffer padded, int sign) {
         byte[] delta = padded.array();
         long[] rows = block;
@@ -100,7 +98,7 @@ final class SliceMap {
         while (offset < padded.arrayOffset() + padded.limit()) {
             long hash = Words.readWord(delta, offset);
             int runEnd = offset + DeltaLayout.RUN_HEADER_BYTES + Words.readInt(delta, offset + Long.BYTES);
-            
+
             offset += DeltaLayout.RUN_HEADER_BYTES;
             long bits = Words.readWord(delta, offset);
             offset += DeltaLayout.getWordLength(bits);

@@ -66,9 +66,9 @@ class RoutineLoadTest extends RoutineLoadTestBase {
 
                 assertThat(topic.queryRows("EXPLAIN " + query)).contains("Materialized view 'totals' is used");
                 assertThat(topic.queryRows(query + " ORDER BY 1"))
-                        .containsExactly("0|%d|%d".formatted(round, 2 * round), "1|%d|%d".formatted(2 * round, 4 * round));
+                        .containsExactly(
+                                "0|%d|%d".formatted(round, 2 * round), "1|%d|%d".formatted(2 * round, 4 * round));
             }
-            
         }
     }
 

@@ -177,6 +177,32 @@ class ViewDifferentialTest {
         assertThat(readsAllRows).containsExactlyInAnyOrder(true, false);
     }
 
+    /// The third day has other favorites, which the top groups of the days then cannot rank.
+    @Test
+    void ranksGroupsOfSeveralDaysLikeBaseTable() {
+        var random = new Random(5);
+        database.executeSql("CREATE MATERIALIZED VIEW " + VIEWS.getFirst());
+        String top =
+                "SELECT sku, SUM(amount), COUNT(*) FROM sales WHERE store = 1 GROUP BY sku ORDER BY 2 DESC, 1 LIMIT 20";
+        for (int step = 0; step < 6; step++) {
+            int day = step / 2 + 1;
+            var csv = new StringBuilder();
+            for (int count = 0; count < 10_000; count++) {
+                int rank = (int) Math.pow(5_000, random.nextDouble());
+                csv.append("%d,2027-01-0%d 00:00:00,1,%d,1,%d,0\n"
+                        .formatted(count, day, day == 3 ? 5_000 - rank : rank, random.nextInt(-2, 10)));
+            }
+            database.pushRows("sales", "batch-" + step, csv.toString());
+            if (step % 2 == 0) {
+                database.flushViews();
+            }
+            assertThat(database.queryView("products", top)).hasSize(20);
+            String profile = database.explainQuery("ANALYZE " + top);
+            assertThat(profile).contains("CachedTopGroups");
+            assertThat(profile.contains("TruncateGroups")).as(profile).isEqualTo(day == 3);
+        }
+    }
+
     private void changeTable(Random random) {
         switch (labels.isEmpty() ? -1 : random.nextInt(11)) {
             case 0, 1 ->
