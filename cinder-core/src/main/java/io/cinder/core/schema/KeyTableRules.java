@@ -7,9 +7,12 @@ import java.util.List;
 
 /// What the definition of a key table must satisfy.
 public final class KeyTableRules {
+    /// The name under which a load computes its delete condition, and reports its errors.
+    public static final String DELETE_CONDITION_NAME = "(delete condition)";
+
     /// The names of the hidden columns, and of the fields that mark deletions in loads.
     private static final List<String> RESERVED_NAMES =
-            List.of(ReplaceColumns.DELETE_FLAG_NAME, ReplaceColumns.POSITION_NAME, "__op", "__DORIS_DELETE_SIGN__");
+            List.of(ReplaceColumns.DELETE_FLAG_NAME, ReplaceColumns.POSITION_NAME, DELETE_CONDITION_NAME, "__op", "__DORIS_DELETE_SIGN__");
 
     private KeyTableRules() {}
 

@@ -1,5 +1,6 @@
 package io.cinder.tests.cdc;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Map;
@@ -24,6 +25,9 @@ class FlinkCdcTest {
                     "INSERT INTO orders (order_id, units, status, total, remark) VALUES (-2, 5000000000, 'new', 12345678901234567890.1234, 'wide'), (-3, NULL, 'new', 0, '')");
             scenario.assertMirrored();
             scenario.changeRowsDuringFaults();
+
+            scenario.executeOnSource("ALTER TABLE inventory MODIFY COLUMN on_hand VARCHAR(8)", "DELETE FROM inventory");
+            assertThat(scenario.waitForJobFailure()).contains("on_hand");
         }
     }
 

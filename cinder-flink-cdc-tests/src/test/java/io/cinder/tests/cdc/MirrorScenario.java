@@ -18,7 +18,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/// Mirrors two tables of a [SourceDatabase] into a cluster, with a pipeline that creates them.
+/// Mirrors three tables of a [SourceDatabase] into a cluster, with a pipeline that creates them.
 final class MirrorScenario implements AutoCloseable {
     private static final int KEY_COUNT = 200;
 
@@ -43,7 +43,11 @@ final class MirrorScenario implements AutoCloseable {
                 """
                 CREATE TABLE orders (order_id BIGINT PRIMARY KEY, units INT NOT NULL, status ENUM('new', 'paid') NOT NULL,
                   total DECIMAL(8,2), obsolete VARCHAR(8), updated_at DATETIME(%1$d) NOT NULL DEFAULT CURRENT_TIMESTAMP(%1$d))""".formatted(timeScale),
-                "CREATE TABLE inventory (store_id INT, sku VARCHAR(16), on_hand INT NOT NULL, counted_on DATE, PRIMARY KEY (store_id, sku))");
+                "CREATE TABLE inventory (store_id INT, sku VARCHAR(16), on_hand INT NOT NULL, counted_on DATE, PRIMARY KEY (store_id, sku))",
+                """
+                CREATE TABLE customers (customer_id BIGINT UNSIGNED PRIMARY KEY COMMENT 'the ID', country CHAR(2) NOT NULL DEFAULT 'DE',
+                  visits MEDIUMINT UNSIGNED DEFAULT 0, address TEXT, preferences JSON) COMMENT 'loyalty program'""",
+                "INSERT INTO customers (customer_id, address, preferences) VALUES (18446744073709551615, 'a\\n\"b\"', '{\"mail\":true}')");
         changeRows(300);
     }
 
@@ -123,7 +127,7 @@ final class MirrorScenario implements AutoCloseable {
 
     /// Fails the job and kills a node, each while changes are on their way.
     void changeRowsDuringFaults() throws Exception {
-        // Flink CDC 3.2.0 cannot replay a schema change.
+        // The restart then replays rows, and no schema change.
         getFlink().completeCheckpoint();
         changeRows(1000);
         getFlink().replaceTaskManager();
@@ -135,9 +139,9 @@ final class MirrorScenario implements AutoCloseable {
         assertMirrored();
     }
 
-    /// Waits until both tables have the columns and the rows of their source.
+    /// Waits until all tables have the columns and the rows of their source.
     void assertMirrored() throws SQLException {
-        for (String table : List.of("orders", "inventory")) {
+        for (String table : List.of("orders", "inventory", "customers")) {
             List<String> columns = source.queryRows(
                     "SELECT column_name FROM information_schema.columns WHERE table_schema = '%s' AND table_name = '%s' ORDER BY ordinal_position"
                             .formatted(SourceDatabase.NAME, table));

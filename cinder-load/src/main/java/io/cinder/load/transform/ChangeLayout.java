@@ -1,5 +1,7 @@
 package io.cinder.load.transform;
 
+import java.util.stream.Stream;
+import io.cinder.sql.statement.SqlTokenizer;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
@@ -41,7 +43,7 @@ import java.util.stream.IntStream;
 /// The load is planned for an *input schema*. That has the visible columns, of which only the key and the sequence can
 /// be `NOT NULL`, followed by one column for each source of deletions.
 final class ChangeLayout {
-    static final Column CONDITION_COLUMN = new Column(0, "delete condition\0", DataType.BOOLEAN, true);
+    static final Column CONDITION_COLUMN = new Column(0, KeyTableRules.DELETE_CONDITION_NAME, DataType.BOOLEAN, true);
 
     /// The key index stores whole keys.
     private static final int MAX_KEY_STRING_BYTES = 1024;
@@ -76,15 +78,11 @@ final class ChangeLayout {
                 .filter(ChangeLayout::isConnectorFlag)
                 .forEach(name -> flagColumns.add(new Column(0, name, DataType.STRING, true)));
         // The text parser applies only the flags that no expression reads.
-        options.fieldNames().stream()
-                .filter(name ->
-                        !assignedNames.contains(name) && schema.findColumn(name).isEmpty())
-                .filter(name -> isConnectorFlag(name)
-                        ? !isText || options.hasExpressions()
-                        : !isText
-                                && !options.hasExpressions()
-                                && DeleteFlag.findFlag(name).equals(Optional.of(DeleteFlag.CHANGE_CAPTURE)))
-                .forEach(name -> flagColumns.add(new Column(0, name, UntypedFields.TYPE, true)));
+        if (!isText || options.hasExpressions()) {
+            options.fieldNames().stream()
+                    .filter(name -> !assignedNames.contains(name) && schema.findColumn(name).isEmpty() && isAppliedFlag(name, options))
+                    .forEach(name -> flagColumns.add(new Column(0, name, UntypedFields.TYPE, true)));
+        }
         if (options.changes().deleteCondition() != null) {
             flagColumns.add(CONDITION_COLUMN);
         }
@@ -275,6 +273,15 @@ final class ChangeLayout {
     private boolean isValue(Column column) {
         return !schema.sortColumnIds().contains(column.id())
                 && !Objects.equals(schema.getReplaceColumns().sequenceColumnId(), column.id());
+    }
+
+    /// The flag of another tool is data for an assignment or a delete condition that reads it, but not for a filter.
+    private static boolean isAppliedFlag(String name, InputOptions options) {
+        return isConnectorFlag(name)
+                || (DeleteFlag.findFlag(name).equals(Optional.of(DeleteFlag.CHANGE_CAPTURE))
+                        && Stream.concat(options.assignments().stream(), Stream.ofNullable(options.changes().deleteCondition()))
+                                .flatMap(text -> SqlTokenizer.tokenize(text).stream())
+                                .noneMatch(token -> token.isIdentifier() && token.text().equalsIgnoreCase(name)));
     }
 
     private static boolean isConnectorFlag(String name) {

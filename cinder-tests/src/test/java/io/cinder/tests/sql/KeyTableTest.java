@@ -113,6 +113,8 @@ class KeyTableTest {
         columns=id,name,units,__op;where=id < 3 | 1,b,7,0 2,,,1 3,,,1
         columns=id,name,units,kind,__op = kind = 'D' | 1,b,7,U 2,,,D
         columns=id,name,units,kind;merge_type=MERGE;delete=kind = 'D' | 1,b,7,U 2,,,D
+        columns=id,name,units,__deleted;where=id < 3 OR __deleted = 'false' | 1,b,7,false 2,,,true 3,,,true
+        columns=id,name,units,_change_type;merge_type=MERGE;delete=_change_type = 'delete' | 1,b,7,update_postimage 2,,,delete
         merge_type=merge;delete=units < 0 | 1,b,7 2,a,-1
         format=csv_with_names | id,name,units,__op 1,b,7,0 2,,,1
         """)
@@ -143,6 +145,7 @@ class KeyTableTest {
         merge_condition=units | 1,1,1 | the sequence column 'changed'
         merge_type=MERGE | 1,1,1 | require each other
         merge_type=MERGE;delete=absent = 1 | 1,1,1 | Option delete
+        merge_type=MERGE;delete=units | 1,1,5 | column (delete condition), value
         hidden_columns=__DORIS_SEQUENCE_COL__ | 1,1,1,1 | hidden_columns
         partial_update=true | 1,1,1 | partial_update
         partial_columns=true | 1,1,1 | partial_columns
@@ -189,6 +192,11 @@ class KeyTableTest {
         int rowCount = 1_000_000;
         push("", formatRows(0, rowCount)).requireSuccess("The push");
         assertLastRowsWin(rowCount);
+
+        execute("CREATE TABLE changes (id BIGINT, name VARCHAR(8), units INT)");
+        cluster.sendRequest(0, RawRequest.ofPush(database, "changes", "changes", UTF_8.encode(formatRows(0, 200_000)))).requireSuccess("The push");
+        execute("INSERT INTO stock SELECT * FROM changes ORDER BY units DESC");
+        assertLastRowsWin(100);
 
         // The first file is small, so only the order of a key table keeps it ahead of the splits of the second.
         Path directory = Files.createDirectory(
