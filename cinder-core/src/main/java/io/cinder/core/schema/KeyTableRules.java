@@ -11,8 +11,12 @@ public final class KeyTableRules {
     public static final String DELETE_CONDITION_NAME = "(delete condition)";
 
     /// The names of the hidden columns, and of the fields that mark deletions in loads.
-    private static final List<String> RESERVED_NAMES =
-            List.of(ReplaceColumns.DELETE_FLAG_NAME, ReplaceColumns.POSITION_NAME, DELETE_CONDITION_NAME, "__op", "__DORIS_DELETE_SIGN__");
+    private static final List<String> RESERVED_NAMES = List.of(
+            ReplaceColumns.DELETE_FLAG_NAME,
+            ReplaceColumns.POSITION_NAME,
+            DELETE_CONDITION_NAME,
+            "__op",
+            "__DORIS_DELETE_SIGN__");
 
     private KeyTableRules() {}
 

@@ -1,6 +1,7 @@
 package io.cinder.tests.cdc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package io.cinder.load.transform;
 
-import java.util.stream.Stream;
-import io.cinder.sql.statement.SqlTokenizer;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
@@ -27,6 +25,7 @@ import io.cinder.format.convert.UntypedFields;
 import io.cinder.format.value.Excerpts;
 import io.cinder.format.value.InvalidValueException;
 import io.cinder.sql.expression.Vectors;
+import io.cinder.sql.statement.SqlTokenizer;
 import io.cinder.sql.statement.TokenCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// How the rows of a load become the upserts and tombstones of a key table. Immutable.
 ///
@@ -80,7 +80,9 @@ final class ChangeLayout {
         // The text parser applies only the flags that no expression reads.
         if (!isText || options.hasExpressions()) {
             options.fieldNames().stream()
-                    .filter(name -> !assignedNames.contains(name) && schema.findColumn(name).isEmpty() && isAppliedFlag(name, options))
+                    .filter(name -> !assignedNames.contains(name)
+                            && schema.findColumn(name).isEmpty()
+                            && isAppliedFlag(name, options))
                     .forEach(name -> flagColumns.add(new Column(0, name, UntypedFields.TYPE, true)));
         }
         if (options.changes().deleteCondition() != null) {
@@ -279,9 +281,12 @@ final class ChangeLayout {
     private static boolean isAppliedFlag(String name, InputOptions options) {
         return isConnectorFlag(name)
                 || (DeleteFlag.findFlag(name).equals(Optional.of(DeleteFlag.CHANGE_CAPTURE))
-                        && Stream.concat(options.assignments().stream(), Stream.ofNullable(options.changes().deleteCondition()))
+                        && Stream.concat(
+                                        options.assignments().stream(),
+                                        Stream.ofNullable(options.changes().deleteCondition()))
                                 .flatMap(text -> SqlTokenizer.tokenize(text).stream())
-                                .noneMatch(token -> token.isIdentifier() && token.text().equalsIgnoreCase(name)));
+                                .noneMatch(token ->
+                                        token.isIdentifier() && token.text().equalsIgnoreCase(name)));
     }
 
     private static boolean isConnectorFlag(String name) {

@@ -34,7 +34,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -81,6 +83,11 @@ class KeyViewTest {
     private final List<List<Change>> loads = new ArrayList<>();
     private final List<TransactionId> revertedIds = new ArrayList<>();
     private final List<KeySegment> segments = new ArrayList<>();
+
+    /// For the version of each `DELETE`, the version that its statement has read.
+    private final Map<Integer, Integer> readVersions = new HashMap<>();
+
+    private boolean runsDeletes;
     private long nextValue;
 
     @ParameterizedTest
@@ -89,6 +96,15 @@ class KeyViewTest {
         for (int seed = 0; seed < 6; seed++) {
             new KeyViewTest()
                     .runSteps(shape, seed, /* stepCount= */ 40, /* keyCount= */ 20 << seed, /* maxRowCount= */ 300);
+        }
+    }
+
+    @Test
+    void ranksTheTombstonesOfADeleteAtTheVersionThatItRead() throws IOException {
+        for (int seed = 0; seed < 12; seed++) {
+            var test = new KeyViewTest();
+            test.runsDeletes = true;
+            test.runSteps(KeyShape.INTEGER, seed, /* stepCount= */ 60, /* keyCount= */ 50, /* maxRowCount= */ 100);
         }
     }
 
@@ -127,11 +143,23 @@ class KeyViewTest {
                 case 0, 1, 2 -> runPass(random.nextInt(4) == 0 ? 1 : Integer.MAX_VALUE);
                 case 3, 4 -> mergeSegments(schema, random);
                 case 5 -> revertedIds.add(new TransactionId(1 + random.nextInt(loads.size())));
-                default ->
-                    addLoad(
-                            schema,
-                            shape,
-                            createChanges(random, keyCount, 1 + random.nextInt(maxRowCount), hasSequence));
+                default -> {
+                    List<Change> changes =
+                            createChanges(random, keyCount, 1 + random.nextInt(maxRowCount), hasSequence);
+                    if (runsDeletes && choice > 9) {
+                        readVersions.put(loads.size() + 1, Math.max(1, loads.size() - random.nextInt(4)));
+                        changes = changes.stream()
+                                .collect(Collectors.toMap(
+                                        Change::keyId,
+                                        change -> new Change(change.keyId(), change.sequence(), change.value(), true),
+                                        (first, _) -> first,
+                                        TreeMap::new))
+                                .values()
+                                .stream()
+                                .toList();
+                    }
+                    addLoad(schema, shape, changes);
+                }
             }
             String context = "seed=%d step=%d".formatted(seed, step);
             checkView(loads.size(), revertedIds, context);
@@ -168,12 +196,13 @@ class KeyViewTest {
     /// Its two segments can both have a key.
     private void addLoad(TableSchema schema, KeyShape shape, List<Change> changes) {
         loads.add(changes);
+        Integer readVersion = readVersions.get(loads.size());
         for (List<Change> part : Lists.partition(changes, Math.max(1, changes.size() * 3 / 4))) {
             ColumnBatch batch = ColumnBatch.create(schema.getColumnTypes(), 0);
             for (Change change : part) {
                 List<@Nullable Object> row = new ArrayList<>(Arrays.asList(change.value(), change.sequence()));
                 row.addAll(shape.createKey.apply(change.keyId()));
-                row.addAll(List.of(change.isDelete(), change.value() << 20));
+                row.addAll(List.of(change.isDelete(), readVersion == null ? change.value() << 20 : -readVersion));
                 batch.addRow(row);
             }
             ByteBuffer bytes =
@@ -238,7 +267,12 @@ class KeyViewTest {
     private void checkView(int version, List<TransactionId> reverts, String context) {
         Map<Long, Change> latest = new HashMap<>();
         Comparator<@Nullable Long> order = Comparator.nullsFirst(Comparator.naturalOrder());
-        for (int index = 0; index < version; index++) {
+        // A DELETE follows the load that it has read.
+        for (int index : IntStream.range(0, version)
+                .boxed()
+                .sorted(Comparator.<Integer>comparingInt(load -> readVersions.getOrDefault(load + 1, load + 1))
+                        .thenComparing(load -> readVersions.containsKey(load + 1)))
+                .toList()) {
             if (!reverts.contains(new TransactionId(index + 1))) {
                 loads.get(index)
                         .forEach(change -> latest.merge(

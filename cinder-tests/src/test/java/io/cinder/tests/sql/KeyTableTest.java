@@ -194,7 +194,9 @@ class KeyTableTest {
         assertLastRowsWin(rowCount);
 
         execute("CREATE TABLE changes (id BIGINT, name VARCHAR(8), units INT)");
-        cluster.sendRequest(0, RawRequest.ofPush(database, "changes", "changes", UTF_8.encode(formatRows(0, 200_000)))).requireSuccess("The push");
+        cluster.sendRequest(
+                        0, RawRequest.ofPush(database, "changes", "unordered", UTF_8.encode(formatRows(0, 200_000))))
+                .requireSuccess("The push");
         execute("INSERT INTO stock SELECT * FROM changes ORDER BY units DESC");
         assertLastRowsWin(100);
 
