@@ -10,15 +10,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /// A temporary topic, its producer, and the routine load that consumes it into a table. Thread-safe.
 public final class KafkaFeed implements AutoCloseable {
+    private static final Duration TOPIC_TIMEOUT = Duration.ofMinutes(2);
+
     private final CinderClient client;
     private final String database;
     private final String jobName;
@@ -38,6 +43,7 @@ public final class KafkaFeed implements AutoCloseable {
                 .toCompletionStage()
                 .toCompletableFuture()
                 .join();
+        Waits.waitUntil("the brokers serve topic " + topic, TOPIC_TIMEOUT, this::isTopicServed);
         // With several requests in flight, a retry while the new topic gets its leaders can reorder records.
         producer = new KafkaProducer<>(
                 Map.of(
@@ -53,6 +59,19 @@ public final class KafkaFeed implements AutoCloseable {
                 CREATE ROUTINE LOAD %s ON %s FROM KAFKA (
                   "kafka_broker_list" = "%s", "kafka_topic" = "%s", "property.kafka_default_offsets" = "0")
                 """.formatted(jobName, table, brokers, topic));
+    }
+
+    /// The creation of a topic ends before the brokers know of it, and a routine load is refused until they do.
+    private boolean isTopicServed() {
+        Map<TopicPartition, OffsetSpec> queries = IntStream.range(0, sentCounts.length)
+                .boxed()
+                .collect(Collectors.toMap(partition -> new TopicPartition(topic, partition), _ -> OffsetSpec.latest()));
+        return admin.listOffsets(queries)
+                .all()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .handle((_, failure) -> failure == null)
+                .join();
     }
 
     public synchronized void sendRecord(int partition, byte[] value) {
