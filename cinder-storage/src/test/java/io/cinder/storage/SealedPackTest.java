@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.replica.FetchVersions;
 import io.cinder.protocol.replica.ReadSegmentRange;
+import io.cinder.storage.compaction.CompactionConfig;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.ColumnBounds;
 import io.cinder.storage.segment.KeyRange;
@@ -95,6 +96,31 @@ class SealedPackTest {
         cluster.waitUntilSettled();
 
         assertPacksAreMerged();
+    }
+
+    @Test
+    void mergesPacksWhoseFootersExceedMemoryOfScan() {
+        StorageConfig base = StorageCluster.PACK_CONFIG;
+        // It allows the footers of 36 segments.
+        var compaction = new CompactionConfig(
+                8, 4, 40, Duration.ofMillis(500), 2 << 10, 8 << 10, 100, 16, 256 << 10, 64 << 10, Duration.ofDays(1));
+        cluster = new StorageCluster(
+                1,
+                new StorageConfig(
+                        base.files(),
+                        compaction,
+                        base.repair(),
+                        base.heartbeatInterval(),
+                        base.checkpointInterval(),
+                        base.pendingCheckInterval(),
+                        base.scrubInterval()),
+                1);
+
+        loadPacks(ALL_NODES);
+        cluster.waitUntilSettled();
+
+        assertThat(cluster.getStatistics(0).deferredSegmentCount()).isLessThan(50);
+        cluster.assertReadsAreExact(ALL_NODES);
     }
 
     @Test

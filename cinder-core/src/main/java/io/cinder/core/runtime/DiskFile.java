@@ -6,6 +6,9 @@ import java.nio.ByteBuffer;
 
 /// An open file of a [Disk]. Thread-safe; every call blocks.
 public interface DiskFile extends Closeable {
+    /// The position, length and address of a direct transfer are multiples of the block size, which is usually this.
+    int BLOCK_BYTES = 4096;
+
     /// Fills `target`, or throws `EOFException`.
     void readFully(long position, ByteBuffer target) throws IOException;
 

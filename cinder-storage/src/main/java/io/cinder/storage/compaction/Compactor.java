@@ -152,17 +152,20 @@ public final class Compactor {
         }
         int segmentCount = CompactionPolicy.countUnmerged(replica.getSegmentCounts());
         Candidate candidate = candidates.get(replica);
-        // The last rank starts its merge at this count, so a lower one is no backlog.
-        if (candidate == null
-                || segmentCount <= config.activeSegmentCount() * (1 + RANK_SEGMENT_COUNT_RATIO * MAX_RANK)) {
+        if (candidate == null) {
             return segmentCount;
+        }
+        int excessCount = candidate.deferred.countExcessSegments();
+        // The last rank starts its merge at this count, so a lower one is no backlog.
+        if (segmentCount <= config.activeSegmentCount() * (1 + RANK_SEGMENT_COUNT_RATIO * MAX_RANK)) {
+            return segmentCount + excessCount;
         }
         Set<Rowset> merging = findMergingRowsets(candidate);
         boolean hasLargeMerge = Rowset.sumSizeBytes(merging) >= config.largeSegmentBytes();
         List<Rowset> backlog =
                 listRowsetsBelow(replica, replica.selectDisk().getMonitor().getUsableBytes());
         backlog.removeIf(rowset -> mayBeRestored(rowset) || (hasLargeMerge && merging.contains(rowset)));
-        return CompactionPolicy.countUnmerged(policy.countSegments(backlog));
+        return CompactionPolicy.countUnmerged(policy.countSegments(backlog)) + excessCount;
     }
 
     /// A replica has at most one such rowset, so loads cannot accumulate them.

@@ -28,8 +28,11 @@ final class DeferredMerges {
     /// A scan spends as much CPU time on one further segment as a merge spends on this many bytes.
     private static final long SEGMENT_SCAN_COST_BYTES = 4 << 10;
 
-    /// In multiples of `activeSegmentCount`. By default, that is 16,384 segments with about 20 MB of footers.
-    private static final int MAX_COUNT_RATIO = 256;
+    /// A scan holds the footers of a whole tablet. With a large heap and 14 columns, this allows 20,000 segments.
+    private static final long MAX_FOOTER_BYTES = 16 << 20;
+
+    private static final int FOOTER_BASE_BYTES = 420;
+    private static final int FOOTER_BYTES_PER_COLUMN = 28;
 
     private final Replica replica;
     private final CompactionConfig config;
@@ -39,6 +42,7 @@ final class DeferredMerges {
 
     /// The running pass starts no merge before this time.
     private long resumeNanos;
+    private int maxSegmentCount = Integer.MAX_VALUE / 2;
     private long startNanos;
     private long startScanCount;
 
@@ -62,6 +66,11 @@ final class DeferredMerges {
         return passVersion > 0;
     }
 
+    /// Returns the segments beyond twice the count that starts a pass. Loads must wait for their merge.
+    int countExcessSegments() {
+        return Math.max(0, replica.getSegmentCounts().getCount(SizeClass.DEFERRED) - 2 * maxSegmentCount);
+    }
+
     /// Starts or ends a pass.
     ///
     /// @param schema null for a replica that is removed
@@ -78,12 +87,16 @@ final class DeferredMerges {
         }
         SegmentCounts counts = replica.getSegmentCounts();
         int segmentCount = counts.getCount(SizeClass.DEFERRED);
+        long footerBytes = FOOTER_BASE_BYTES
+                + (long) FOOTER_BYTES_PER_COLUMN * schema.columns().size();
+        maxSegmentCount = (int) Math.max(
+                config.activeSegmentCount(), Math.min(MAX_FOOTER_BYTES, config.memoryBytes() / 4) / footerBytes);
         long scanCostBytes = (replica.getDeferredScanCount() - startScanCount) * SEGMENT_SCAN_COST_BYTES;
         boolean isDue = (scanCostBytes >= delayRatio * counts.getSizeBytes(SizeClass.DEFERRED)
                         && (isIdle || segmentCount > config.activeSegmentCount()))
                 || nowNanos - startNanos
                         >= delayRatio * config.getDeferral(schema).toNanos()
-                || segmentCount >= delayRatio * MAX_COUNT_RATIO * config.activeSegmentCount();
+                || segmentCount >= delayRatio * maxSegmentCount;
         if (isDue && !isPassRunning()) {
             startPass(nowNanos);
         }

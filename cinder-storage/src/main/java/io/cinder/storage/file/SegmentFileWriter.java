@@ -1,5 +1,6 @@
 package io.cinder.storage.file;
 
+import io.cinder.core.runtime.DiskFile;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentOutput;
 import io.cinder.storage.segment.SegmentSource;
@@ -34,6 +35,14 @@ public final class SegmentFileWriter implements SegmentOutput, AutoCloseable {
     /// Appends `bytes` to the current segment.
     @Override
     public void write(ByteBuffer bytes) throws IOException {
+        if (dedicatedFile != null
+                && bytes.remaining() >= COPY_BUFFER_BYTES
+                && (buffer.position() + bytes.remaining()) % DiskFile.BLOCK_BYTES == 0) {
+            // The ranges of a copy need no alignment by the buffer.
+            dedicatedFile.appendUncached(buffer.flip(), bytes);
+            buffer.clear();
+            return;
+        }
         long requiredBytes = Math.min((long) buffer.position() + bytes.remaining(), maxSharedSegmentBytes);
         if (requiredBytes > buffer.capacity()) {
             // The margin holds the footer, which would otherwise copy the segment again.

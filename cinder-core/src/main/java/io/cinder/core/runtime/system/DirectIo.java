@@ -1,5 +1,7 @@
 package io.cinder.core.runtime.system;
 
+import static io.cinder.core.runtime.DiskFile.BLOCK_BYTES;
+
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -19,8 +21,6 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 /// Input files and merged segments would otherwise evict the chunks that queries read, and cost a new page for each
 /// block. The kernel's readahead would also fill the device queue ahead of the fsyncs of pushes.
 public final class DirectIo {
-    /// The position, length and address of a direct transfer are multiples of the block size, which is usually this.
-    private static final int BLOCK_BYTES = 4096;
 
     /// Takes a solid-state disk under a millisecond, and stays in the processor's cache until it is copied.
     private static final int MAX_TRANSFER_BYTES = 512 << 10;
