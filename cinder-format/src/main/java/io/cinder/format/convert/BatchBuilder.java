@@ -294,8 +294,10 @@ public final class BatchBuilder {
     /// Returns the columns that are complete for the block.
     private BitSet convertRows(FieldMapping mapping) {
         RowTile tile = workspace.getRowTile();
-        FieldBlock rows = table.selectRegularRows(source.buffer(), rowCount);
-        if (tile == null || rows == null || rows.rowCount() < RowConverter.MIN_ROW_COUNT) {
+        FieldBlock rows = tile == null || table.getRowCount() < RowConverter.MIN_ROW_COUNT
+                ? null
+                : table.selectRegularRows(source.buffer(), rowCount);
+        if (tile == null || rows == null) {
             return new BitSet();
         }
         if (rowConverter == null) {

@@ -2,24 +2,28 @@ package io.cinder.format.convert;
 
 import static io.cinder.format.convert.RowTile.INTEGERS;
 import static io.cinder.format.convert.RowTile.LANE_COUNT;
+import static io.cinder.format.convert.RowTile.LANE_STRIDE;
 import static io.cinder.format.convert.RowTile.LONGS;
+import static io.cinder.format.convert.RowTile.ROW_STRIDE;
+import static io.cinder.format.convert.RowTile.SLOT_SHIFT;
 
 import io.cinder.core.batch.DigitPattern;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.batch.VectorClasses;
 import io.cinder.core.schema.Values;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 
-/// A column of numbers, dates, times or numbered strings whose fields [DigitLanes] convert.
+/// A column of numbers, dates, times or numbered strings whose fields consist of [DigitLane]s.
 ///
 /// A *slot* is a lane of the tile and one half of it. The slots of a field are consecutive lanes of one half.
 abstract sealed class DigitColumn implements RowColumn {
     private final NullRule nullRule;
-    private final List<LaneTemplate> templates;
+    private final List<DigitLane> lanes;
     final long[] words;
     private int firstLane;
     /// Moves the slots to the upper half.
@@ -27,17 +31,24 @@ abstract sealed class DigitColumn implements RowColumn {
 
     private DigitColumn(NullRule nullRule, List<LaneTemplate> templates, RowTile tile) {
         this.nullRule = nullRule;
-        this.templates = templates;
+        lanes = new ArrayList<>(templates.size());
+        for (LaneTemplate template : templates) {
+            lanes.add(DigitLane.of(template, nullRule, lanes.size() == templates.size() - 1));
+        }
         words = tile.words;
     }
 
     @Override
     public final int getLaneCount() {
-        return templates.size();
+        return lanes.size();
     }
 
-    final List<LaneTemplate> getTemplates() {
-        return templates;
+    final List<DigitLane> getLanes() {
+        return lanes;
+    }
+
+    final int getMaxLength() {
+        return lanes.getFirst().getDistance();
     }
 
     final NullRule getNullRule() {
@@ -69,16 +80,16 @@ abstract sealed class DigitColumn implements RowColumn {
 
     /// Returns the index in the tile of the first rows of a lane of the field.
     final int getIndex(int lane) {
-        return (firstLane + lane) * LANE_COUNT;
+        return (firstLane + lane) * LANE_STRIDE;
     }
 
     private void storeNulls(int count, boolean[] nulls, int vectorRow) {
-        int lastIndex = getIndex(templates.size() - 1);
+        int lastIndex = getIndex(lanes.size() - 1);
         for (int row = 0; row < count; row += LANE_COUNT) {
-            LongVector.fromArray(LONGS, words, lastIndex + row * LANE_COUNT)
+            LongVector.fromArray(LONGS, words, lastIndex + row * ROW_STRIDE)
                     .lanewise(VectorOperators.LSHL, shift)
-                    .lanewise(VectorOperators.ASHR, Integer.SIZE)
-                    .eq(DigitLanes.NULL_VALUE)
+                    .lanewise(VectorOperators.ASHR, SLOT_SHIFT)
+                    .eq(DigitLane.NULL_VALUE)
                     .intoArray(nulls, vectorRow + row);
         }
         Arrays.fill(nulls, vectorRow + count, vectorRow + count + LANE_COUNT, false);
@@ -113,22 +124,22 @@ abstract sealed class DigitColumn implements RowColumn {
 
         private void copySlot(int index, int count, long[] values, int vectorRow) {
             for (int row = 0; row < count; row += LANE_COUNT) {
-                LongVector.fromArray(LONGS, words, index + row * LANE_COUNT)
+                LongVector.fromArray(LONGS, words, index + row * ROW_STRIDE)
                         .lanewise(VectorOperators.LSHL, shift)
-                        .lanewise(VectorOperators.ASHR, Integer.SIZE)
+                        .lanewise(VectorOperators.ASHR, SLOT_SHIFT)
                         .intoArray(values, vectorRow + row);
             }
         }
 
         private void combineSlots(int index, int count, long[] values, int vectorRow) {
             for (int row = 0; row < count; row += LANE_COUNT) {
-                LongVector.fromArray(LONGS, words, index + row * LANE_COUNT)
+                LongVector.fromArray(LONGS, words, index + row * ROW_STRIDE)
                         .lanewise(VectorOperators.LSHL, shift)
-                        .lanewise(VectorOperators.ASHR, Integer.SIZE)
+                        .lanewise(VectorOperators.ASHR, SLOT_SHIFT)
                         .mul(highWeight)
-                        .add(LongVector.fromArray(LONGS, words, index + LANE_COUNT + row * LANE_COUNT)
+                        .add(LongVector.fromArray(LONGS, words, index + LANE_STRIDE + row * ROW_STRIDE)
                                 .lanewise(VectorOperators.LSHL, shift)
-                                .lanewise(VectorOperators.ASHR, Integer.SIZE))
+                                .lanewise(VectorOperators.ASHR, SLOT_SHIFT))
                         .intoArray(values, vectorRow + row);
             }
         }
@@ -146,10 +157,10 @@ abstract sealed class DigitColumn implements RowColumn {
         boolean storeValues(int count, int vectorRow) {
             int[] codes = ((StringVector) getNullRule().vector()).getCodes();
             int index = getIndex(getLaneCount() - 1);
-            IntVector halves = EVEN_LANES.add(shift == 0 ? 1 : 0);
+            IntVector halves = EVEN_LANES.add((SLOT_SHIFT - shift) / Integer.SIZE);
             for (int row = 0; row < count; row += LANE_COUNT) {
                 LongVector slots =
-                        VectorClasses.LONGS.cast(LongVector.fromArray(LONGS, words, index + row * LANE_COUNT));
+                        VectorClasses.LONGS.cast(LongVector.fromArray(LONGS, words, index + row * ROW_STRIDE));
                 halves.selectFrom(VectorClasses.INTEGERS.cast(slots.reinterpretShape(INTEGERS, 0)))
                         .add(DigitPattern.FIRST_CODE)
                         .intoArray(codes, vectorRow + row);
@@ -179,7 +190,7 @@ abstract sealed class DigitColumn implements RowColumn {
         @Override
         boolean storeValues(int count, int vectorRow) {
             long[] values = getValues();
-            if (hasOneDate(getIndex(0), count) && readSlot(getLaneCount() - 1) != DigitLanes.NULL_VALUE) {
+            if (hasOneDate(getIndex(0), count) && readSlot(getLaneCount() - 1) != DigitLane.NULL_VALUE) {
                 long epochDay = DateTimeConverter.computeEpochDay(readSlot(0) / 100, readSlot(0) % 100, readSlot(1));
                 if (epochDay == DateTimeConverter.INVALID) {
                     return false;
@@ -195,21 +206,21 @@ abstract sealed class DigitColumn implements RowColumn {
         }
 
         private int readSlot(int lane) {
-            return (int) (words[getIndex(lane)] << shift >> Integer.SIZE);
+            return (int) (words[getIndex(lane)] << shift >> SLOT_SHIFT);
         }
 
         private boolean hasOneDate(int index, int count) {
             LongVector differences = LongVector.zero(LONGS);
             long firstMonth = words[index];
-            long firstDay = words[index + LANE_COUNT];
+            long firstDay = words[index + LANE_STRIDE];
             for (int row = 0; row < count; row += LANE_COUNT) {
-                differences = LongVector.fromArray(LONGS, words, index + row * LANE_COUNT)
+                differences = LongVector.fromArray(LONGS, words, index + row * ROW_STRIDE)
                         .lanewise(VectorOperators.XOR, firstMonth)
-                        .or(LongVector.fromArray(LONGS, words, index + LANE_COUNT + row * LANE_COUNT)
+                        .or(LongVector.fromArray(LONGS, words, index + LANE_STRIDE + row * ROW_STRIDE)
                                 .lanewise(VectorOperators.XOR, firstDay))
                         .or(differences);
             }
-            return differences.and(-1L << Integer.SIZE >>> shift).eq(0).allTrue();
+            return differences.and(-1L << SLOT_SHIFT >>> shift).eq(0).allTrue();
         }
 
         private static void fillValues(long value, int count, long[] values, int vectorRow) {
@@ -223,23 +234,23 @@ abstract sealed class DigitColumn implements RowColumn {
         private void splitDates(int index, int count, long[] parts) {
             int lastIndex = getIndex(getLaneCount() - 1);
             for (int row = 0; row < count; row += LANE_COUNT) {
-                LongVector yearMonth = LongVector.fromArray(LONGS, words, index + row * LANE_COUNT)
+                LongVector yearMonth = LongVector.fromArray(LONGS, words, index + row * ROW_STRIDE)
                         .lanewise(VectorOperators.LSHL, shift)
-                        .lanewise(VectorOperators.ASHR, Integer.SIZE);
+                        .lanewise(VectorOperators.ASHR, SLOT_SHIFT);
                 LongVector year = yearMonth.mul(HUNDREDTH).lanewise(VectorOperators.LSHR, Integer.SIZE);
                 LongVector century = year.mul(HUNDREDTH).lanewise(VectorOperators.LSHR, Integer.SIZE);
                 century.or(year.sub(century.mul(100)).lanewise(VectorOperators.LSHL, 16))
                         .or(yearMonth.sub(year.mul(100)).lanewise(VectorOperators.LSHL, 32))
-                        .or(LongVector.fromArray(LONGS, words, index + LANE_COUNT + row * LANE_COUNT)
+                        .or(LongVector.fromArray(LONGS, words, index + LANE_STRIDE + row * ROW_STRIDE)
                                 .lanewise(VectorOperators.LSHL, shift)
-                                .lanewise(VectorOperators.ASHR, Integer.SIZE)
+                                .lanewise(VectorOperators.ASHR, SLOT_SHIFT)
                                 .lanewise(VectorOperators.LSHL, 48))
                         .blend(
                                 0x0001_0001_0001_0001L,
-                                LongVector.fromArray(LONGS, words, lastIndex + row * LANE_COUNT)
+                                LongVector.fromArray(LONGS, words, lastIndex + row * ROW_STRIDE)
                                         .lanewise(VectorOperators.LSHL, shift)
-                                        .lanewise(VectorOperators.ASHR, Integer.SIZE)
-                                        .eq(DigitLanes.NULL_VALUE))
+                                        .lanewise(VectorOperators.ASHR, SLOT_SHIFT)
+                                        .eq(DigitLane.NULL_VALUE))
                         .intoArray(parts, row);
             }
         }
@@ -249,17 +260,17 @@ abstract sealed class DigitColumn implements RowColumn {
             int fractionIndex = getIndex(getLaneCount() - 1);
             LongVector maxSeconds = LongVector.zero(LONGS);
             for (int row = 0; row < count; row += LANE_COUNT) {
-                LongVector seconds = LongVector.fromArray(LONGS, words, index + row * LANE_COUNT)
+                LongVector seconds = LongVector.fromArray(LONGS, words, index + row * ROW_STRIDE)
                         .lanewise(VectorOperators.LSHL, shift)
-                        .lanewise(VectorOperators.ASHR, Integer.SIZE);
+                        .lanewise(VectorOperators.ASHR, SLOT_SHIFT);
                 maxSeconds = maxSeconds.max(seconds);
                 LongVector.fromArray(LONGS, values, vectorRow + row)
                         .mul(SECONDS_PER_DAY)
                         .add(seconds)
                         .mul(Values.MICROS_PER_SECOND)
-                        .add(LongVector.fromArray(LONGS, words, fractionIndex + row * LANE_COUNT)
+                        .add(LongVector.fromArray(LONGS, words, fractionIndex + row * ROW_STRIDE)
                                 .lanewise(VectorOperators.LSHL, shift)
-                                .lanewise(VectorOperators.ASHR, Integer.SIZE)
+                                .lanewise(VectorOperators.ASHR, SLOT_SHIFT)
                                 .mul(microsPerUnit))
                         .intoArray(values, vectorRow + row);
             }

@@ -4,48 +4,29 @@ import static io.cinder.format.convert.RowTile.BYTES;
 import static io.cinder.format.convert.RowTile.INTEGERS;
 import static io.cinder.format.convert.RowTile.LANE_COUNT;
 import static io.cinder.format.convert.RowTile.LONGS;
+import static io.cinder.format.convert.RowTile.SHORTS;
 
 import io.cinder.core.batch.VectorClasses;
 import io.cinder.core.batch.Words;
-import java.util.Arrays;
-import java.util.List;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 
-/// Converts and validates eight [LaneTemplate]s of each row at once. Not thread-safe.
-///
-/// It only accepts text. If a lane fails in any row, the kernel of its column converts that block instead.
+/// Converts and validates eight [DigitLane]s of each row at once. Not thread-safe.
 final class DigitLanes {
-    /// The result for NULL in the last lane of a field. Its other lanes give 0.
-    static final int NULL_VALUE = Integer.MIN_VALUE;
-
-    private static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_512;
-
-    /// Stands for a required byte that precedes the field.
-    private static final byte MISSING_DIGIT = Byte.MAX_VALUE;
-
-    /// Unlike a gap, its bytes differ.
-    private static final long NO_MATCH = 1;
-
     final FieldSpan span;
 
-    // By byte.
-    private final byte[] distances = new byte[FieldSpan.VECTOR_BYTES];
-    private final byte[] zeros = new byte[FieldSpan.VECTOR_BYTES];
-    private final byte[] fillers = new byte[FieldSpan.VECTOR_BYTES];
-    private final byte[] maxDigits = new byte[FieldSpan.VECTOR_BYTES];
-
-    // Each multiplication adds the weighted lower half of an element to its upper half.
-    private final short[] pairFactors = new short[SHORTS.length()];
-    private final int[] quadFactors = new int[INTEGERS.length()];
+    // The components of the lanes.
+    private final long[] distances = new long[LANE_COUNT];
+    private final long[] zeros = new long[LANE_COUNT];
+    private final long[] fillers = new long[LANE_COUNT];
+    private final long[] maxDigits = new long[LANE_COUNT];
+    private final long[] pairFactors = new long[LANE_COUNT];
+    private final long[] quadFactors = new long[LANE_COUNT];
     private final long[] laneFactors = new long[LANE_COUNT];
-
-    // By lane.
     private final long[] markerDigits = new long[LANE_COUNT];
     private final long[] markerGaps = new long[LANE_COUNT];
     private final long[] nullGaps = new long[LANE_COUNT];
@@ -57,29 +38,19 @@ final class DigitLanes {
 
     DigitLanes(int firstBound) {
         span = new FieldSpan(firstBound);
-        Arrays.fill(distances, FieldSpan.UNUSED_DISTANCE);
-        Arrays.fill(markerGaps, NO_MATCH);
-        Arrays.fill(nullGaps, NO_MATCH);
-        Arrays.fill(minusSigns, NO_MATCH);
+        for (int index = 0; index < LANE_COUNT; index++) {
+            setLane(index, DigitLane.UNUSED, /* isSigned= */ false);
+        }
     }
 
     /// Adds the lanes of the field at `bound`, and returns the index of the first.
     int addField(int bound, DigitColumn column) {
-        List<LaneTemplate> templates = column.getTemplates();
-        NullRule rule = column.getNullRule();
-        int lane = 0;
-        for (LaneTemplate template : templates) {
-            lane = span.addLane(bound, templates.getFirst().distance());
-            defineBytes(lane, template);
-            if (rule.nullable()) {
-                markerGaps[lane] = Words.broadcastByte(FieldMarkers.DEFAULT_NULL_MARKER.length() + 1);
-                nullGaps[lane] = Words.broadcastByte((rule.emptyIsNull() ? 0 : FieldTable.NULL_LENGTH) + 1);
-            }
-            minusSigns[lane] = column.hasSigns() ? Words.broadcastByte('-') : NO_MATCH;
+        int index = 0;
+        for (DigitLane lane : column.getLanes()) {
+            index = span.addLane(bound, column.getMaxLength());
+            setLane(index, lane, column.hasSigns());
         }
-        nullValues[lane] = (long) NULL_VALUE << Integer.SIZE;
-        hasSigns |= column.hasSigns();
-        return lane + 1 - templates.size();
+        return index + 1 - column.getLaneCount();
     }
 
     /// Returns a bit for each lane that may have had a NULL in the last [#convertRows].
@@ -92,17 +63,27 @@ final class DigitLanes {
     /// bit for each lane that failed.
     ///
     /// The loop has no branch on the input, because after a deoptimization each vector operation allocates.
-    int convertRows(FieldBlock rows, int firstRow, int count, long[] target) {
+    int convertRows(FieldBlock rows, long[] target) {
         byte[] text = rows.buffer();
         int[] bounds = rows.bounds();
         int rowStride = rows.rowStride();
-        int index = rows.firstIndex() + firstRow * rowStride + span.firstBound;
+        int count = rows.rowCount();
+        int index = rows.firstIndex() + span.firstBound;
         ByteVector anchors = VectorClasses.BYTES.cast(ByteVector.fromArray(BYTES, span.anchors, 0));
-        ByteVector distance = VectorClasses.BYTES.cast(ByteVector.fromArray(BYTES, distances, 0));
-        ByteVector zero = VectorClasses.BYTES.cast(ByteVector.fromArray(BYTES, zeros, 0));
-        ByteVector filler = VectorClasses.BYTES.cast(ByteVector.fromArray(BYTES, fillers, 0));
-        ShortVector pairFactor = ShortVector.fromArray(SHORTS, pairFactors, 0);
-        IntVector quadFactor = IntVector.fromArray(INTEGERS, quadFactors, 0);
+        ByteVector distance = VectorClasses.BYTES.cast(VectorClasses.LONGS
+                .cast(LongVector.fromArray(LONGS, distances, 0))
+                .reinterpretShape(BYTES, 0));
+        ByteVector zero = VectorClasses.BYTES.cast(
+                VectorClasses.LONGS.cast(LongVector.fromArray(LONGS, zeros, 0)).reinterpretShape(BYTES, 0));
+        ByteVector filler = VectorClasses.BYTES.cast(VectorClasses.LONGS
+                .cast(LongVector.fromArray(LONGS, fillers, 0))
+                .reinterpretShape(BYTES, 0));
+        ShortVector pairFactor = VectorClasses.SHORTS.cast(VectorClasses.LONGS
+                .cast(LongVector.fromArray(LONGS, pairFactors, 0))
+                .reinterpretShape(SHORTS, 0));
+        IntVector quadFactor = VectorClasses.INTEGERS.cast(VectorClasses.LONGS
+                .cast(LongVector.fromArray(LONGS, quadFactors, 0))
+                .reinterpretShape(INTEGERS, 0));
         LongVector laneFactor = LongVector.fromArray(LONGS, laneFactors, 0);
         LongVector marker = LongVector.fromArray(LONGS, markerDigits, 0);
         LongVector markerGap = LongVector.fromArray(LONGS, markerGaps, 0);
@@ -177,7 +158,10 @@ final class DigitLanes {
                 .or(maxGaps.compare(VectorOperators.GT, IntVector.fromArray(INTEGERS, span.maxGaps, 0)))
                 .toLong();
         ByteVector excess = highestDigits.lanewise(
-                VectorOperators.SUSUB, VectorClasses.BYTES.cast(ByteVector.fromArray(BYTES, maxDigits, 0)));
+                VectorOperators.SUSUB,
+                VectorClasses.BYTES.cast(VectorClasses.LONGS
+                        .cast(LongVector.fromArray(LONGS, maxDigits, 0))
+                        .reinterpretShape(BYTES, 0)));
         long invalidLanes = VectorClasses.LONGS
                 .cast(VectorClasses.BYTES.cast(excess).reinterpretShape(LONGS, 0))
                 .compare(VectorOperators.NE, 0)
@@ -185,31 +169,19 @@ final class DigitLanes {
         return (int) invalidLanes | span.selectLanes(longBounds);
     }
 
-    private void defineBytes(int lane, LaneTemplate template) {
-        String maxima = template.maxima();
-        int[] radices = new int[Long.BYTES];
-        Arrays.fill(radices, 1);
-        for (int index = 0; index < maxima.length(); index++) {
-            int target = lane * Long.BYTES + index;
-            char maximum = maxima.charAt(index);
-            int distance = template.distance() - index;
-            boolean isDigit = template.isDigit(maximum);
-            radices[index] = template.getRadix(maximum);
-            distances[target] = (byte) distance;
-            zeros[target] = (byte) (isDigit ? '0' : maximum);
-            fillers[target] = index < template.optionalCount() ? 0 : MISSING_DIGIT;
-            maxDigits[target] = (byte) Math.min(maximum - '0' & 0xFF, radices[index] - 1);
-            String marker = FieldMarkers.DEFAULT_NULL_MARKER;
-            int digit = distance > marker.length()
-                    ? fillers[target]
-                    : marker.charAt(marker.length() - distance) - zeros[target];
-            markerDigits[lane] |= (digit & 0xFFL) << (Byte.SIZE * index);
-        }
-        for (int pair = 0; pair < 4; pair++) {
-            pairFactors[4 * lane + pair] = (short) (1 + (radices[2 * pair + 1] << Byte.SIZE));
-        }
-        quadFactors[2 * lane] = 1 + ((radices[2] * radices[3]) << Short.SIZE);
-        quadFactors[2 * lane + 1] = 1 + ((radices[6] * radices[7]) << Short.SIZE);
-        laneFactors[lane] = 1 + (((long) radices[4] * radices[5] * radices[6] * radices[7]) << Integer.SIZE);
+    private void setLane(int index, DigitLane lane, boolean isSigned) {
+        distances[index] = lane.distances();
+        zeros[index] = lane.zeros();
+        fillers[index] = lane.fillers();
+        maxDigits[index] = lane.maxDigits();
+        pairFactors[index] = lane.pairFactors();
+        quadFactors[index] = lane.quadFactors();
+        laneFactors[index] = lane.laneFactor();
+        markerDigits[index] = lane.markerDigits();
+        markerGaps[index] = lane.markerGap();
+        nullGaps[index] = lane.nullGap();
+        nullValues[index] = (long) lane.nullValue() << Integer.SIZE;
+        minusSigns[index] = isSigned ? Words.broadcastByte('-') : DigitLane.NO_MATCH;
+        hasSigns |= isSigned;
     }
 }

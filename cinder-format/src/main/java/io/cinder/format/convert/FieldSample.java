@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param example the index of the first row that has a longest value, or -1 if all are empty or NULL
 /// @param longCount the values that are too long for a key of a [StringInterner]
-record FieldSample(FieldBlock block, int rowCount, int example, int maxLength, int longCount, boolean hasSigns) {
-    static FieldSample of(FieldBlock block, int rowCount) {
+record FieldSample(FieldBlock block, int example, int maxLength, int longCount, boolean hasSigns) {
+    static FieldSample of(FieldBlock block) {
+        int rowCount = block.rowCount();
         int example = -1;
         int maxLength = 0;
         int longCount = 0;
@@ -26,7 +27,11 @@ record FieldSample(FieldBlock block, int rowCount, int example, int maxLength, i
             longCount += length > StringInterner.MAX_SHORT_BYTES ? 1 : 0;
             hasSigns |= length > 0 && block.buffer()[start] == '-';
         }
-        return new FieldSample(block, rowCount, example, maxLength, longCount, hasSigns);
+        return new FieldSample(block, example, maxLength, longCount, hasSigns);
+    }
+
+    int rowCount() {
+        return block.rowCount();
     }
 
     /// Returns a character of the example, or `fallback` if it has none at `index`.
@@ -38,6 +43,7 @@ record FieldSample(FieldBlock block, int rowCount, int example, int maxLength, i
     /// cheaper than sorting the codes.
     @Nullable
     DigitPattern findPattern() {
+        int rowCount = rowCount();
         int digitCount = 0;
         while (digitCount < Math.min(maxLength, Long.BYTES)
                 && CharMatcher.inRange('0', '9').matches(getCharacter(maxLength - digitCount - 1, ' '))) {

@@ -12,9 +12,6 @@ final class FieldSpan {
     static final int VECTOR_BYTES = 64;
     static final int TEXT_BYTES = 2 * VECTOR_BYTES;
 
-    /// Farther from a bound than any byte of the text.
-    static final byte UNUSED_DISTANCE = Byte.MAX_VALUE;
-
     private static final int BOUND_COUNT = VECTOR_BYTES / Integer.BYTES;
 
     /// The index within a row of the bound before the first field.
@@ -32,13 +29,13 @@ final class FieldSpan {
         this.firstBound = firstBound;
     }
 
-    /// Returns whether the field at `bound` fits in the first `sampleRowCount` of `rows`.
-    boolean hasRoom(FieldBlock rows, int sampleRowCount, int bound, int addedLaneCount) {
+    /// Returns whether the field at `bound` fits in all of `rows`.
+    boolean hasRoom(FieldBlock rows, int bound, int addedLaneCount) {
         if (bound - firstBound >= BOUND_COUNT || laneCount + addedLaneCount > LANE_COUNT) {
             return false;
         }
         int[] bounds = rows.bounds();
-        for (int row = 0, index = rows.firstIndex(); row < sampleRowCount; row++, index += rows.rowStride()) {
+        for (int row = 0, index = rows.firstIndex(); row < rows.rowCount(); row++, index += rows.rowStride()) {
             if (bounds[index + firstBound + 1] < 0
                     || bounds[index + bound + 1] - bounds[index + firstBound] >= TEXT_BYTES) {
                 return false;

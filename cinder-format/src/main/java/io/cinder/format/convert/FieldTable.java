@@ -1,6 +1,7 @@
 package io.cinder.format.convert;
 
 import com.google.common.primitives.Ints;
+import io.cinder.core.batch.VectorSupport;
 import io.cinder.core.batch.Words;
 import io.cinder.format.scan.ByteMasks;
 import io.cinder.format.scan.IndexScratch;
@@ -44,6 +45,7 @@ public final class FieldTable {
     private final IndexScratch scratch = new IndexScratch();
     private int[] bounds;
     private final int[] rowOffsets = new int[MAX_PAIRED_ROW_COUNT];
+    private int[] pairedBounds = new int[0];
     private int[] translatedBounds = new int[0];
     private final SparseFields sparseFields = new SparseFields();
     private boolean indexed;
@@ -216,18 +218,53 @@ public final class FieldTable {
         return sparseFields;
     }
 
-    /// Returns the first bound of all rows, if each row lists its bounds in the order of the text. Otherwise returns
-    /// null.
+    /// Returns the first bound of all rows, or null if a [RowConverter] cannot read them.
     @Nullable
     FieldBlock selectRegularRows(byte[] buffer, int firstRow) {
-        return (indexed && quote == NO_QUOTE) || firstIndexByField != null
-                ? new FieldBlock(buffer, bounds, indexed ? 0 : firstMappedIndex, rowStride, rowCount, firstRow, NO_ROWS)
+        if (firstIndexByField != null) {
+            return new FieldBlock(buffer, bounds, firstMappedIndex, rowStride, rowCount, firstRow, NO_ROWS);
+        }
+        if (indexed && quote != NO_QUOTE) {
+            return pairUnquotedBounds(buffer)
+                    ? new FieldBlock(buffer, pairedBounds, 0, 2 * rowStride, rowCount, firstRow, NO_ROWS)
+                    : null;
+        }
+        // The bounds of paired rows need not follow the order of the text.
+        return indexed || !(sparse || VectorSupport.HAS_BYTE_PERMUTATION)
+                ? new FieldBlock(buffer, bounds, 0, rowStride, rowCount, firstRow, NO_ROWS)
                 : null;
+    }
+
+    /// Gives each field two bounds inside its quotes. Returns false if a field is a quoted `\N`.
+    private boolean pairUnquotedBounds(byte[] buffer) {
+        int count = rowCount * rowStride;
+        pairedBounds = Ints.ensureCapacity(pairedBounds, 2 * count + ByteMasks.BLOCK_BYTES, count / 2);
+        int[] source = bounds;
+        int[] target = pairedBounds;
+        int quoteByte = quote & 0xFF;
+        int quotedNullMarker = getQuotedNullMarker();
+        for (int index = 0; index < count; index++) {
+            int head = Words.readInt(buffer, source[index] + 1);
+            if (head == quotedNullMarker) {
+                return false;
+            }
+            int quoteLength = (((head & 0xFF) ^ quoteByte) - 1) >>> 31;
+            target[2 * index] = source[index] + quoteLength;
+            target[2 * index + 1] = source[index + 1] - quoteLength;
+        }
+        return true;
+    }
+
+    private int getQuotedNullMarker() {
+        return (quote & 0xFF) | ('\\' << 8) | ('N' << 16) | (quote << 24);
     }
 
     /// Returns the index of the bound before `field` within a row of [#selectRegularRows], or a negative number.
     int getRegularBound(int field) {
-        return firstIndexByField == null ? field : firstIndexByField[field] - firstMappedIndex;
+        if (firstIndexByField != null) {
+            return firstIndexByField[field] - firstMappedIndex;
+        }
+        return indexed && quote == NO_QUOTE ? field : 2 * field;
     }
 
     /// Returns one field of all rows. The result is valid until the next call.
@@ -254,7 +291,7 @@ public final class FieldTable {
     /// Quoted values and unquoted NULLs alternate unpredictably, so only a quoted `\N` takes a branch.
     private void removeQuotes(int field, byte[] buffer, int[] target) {
         int quoteByte = quote & 0xFF;
-        int quotedNullMarker = quoteByte | ('\\' << 8) | ('N' << 16) | (quoteByte << 24);
+        int quotedNullMarker = getQuotedNullMarker();
         for (int row = 0, index = field; row < rowCount; row++, index += rowStride) {
             int delimiter = bounds[index];
             int end = bounds[index + 1];

@@ -23,7 +23,7 @@ final class KeyLanes {
         for (int index = 0; index < FieldSpan.VECTOR_BYTES; index++) {
             int offset = index % (LANES_PER_FIELD * Long.BYTES);
             boolean isLength = offset == StringInterner.MAX_SHORT_BYTES;
-            DISTANCES[index] = isLength ? FieldSpan.UNUSED_DISTANCE : (byte) (offset + 1);
+            DISTANCES[index] = isLength ? DigitLane.UNUSED_DISTANCE : (byte) (offset + 1);
             LENGTH_MASKS[index] = (byte) (isLength ? -1 : 0);
         }
     }
@@ -42,11 +42,12 @@ final class KeyLanes {
     }
 
     /// Returns a bit for each lane that failed. The tail of a longer or NULL field has its length as a signed byte.
-    int extractRows(FieldBlock rows, int firstRow, int count, long[] target) {
+    int extractRows(FieldBlock rows, long[] target) {
         byte[] text = rows.buffer();
         int[] bounds = rows.bounds();
         int rowStride = rows.rowStride();
-        int index = rows.firstIndex() + firstRow * rowStride + span.firstBound;
+        int count = rows.rowCount();
+        int index = rows.firstIndex() + span.firstBound;
         ByteVector anchors = VectorClasses.BYTES.cast(ByteVector.fromArray(BYTES, span.anchors, 0));
         ByteVector distance = VectorClasses.BYTES.cast(ByteVector.fromArray(BYTES, DISTANCES, 0));
         ByteVector lengthMask = VectorClasses.BYTES.cast(ByteVector.fromArray(BYTES, LENGTH_MASKS, 0));

@@ -1,27 +1,36 @@
 package io.cinder.format.convert;
 
+import io.cinder.core.batch.VectorSupport;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorSpecies;
 
-/// One vector of eight words for each of a few rows, in the L1 cache. Not thread-safe.
+/// Eight *lanes* of one word for each of a few rows, in the L1 cache. Not thread-safe.
 ///
-/// After [#transposeWords], lane `k` of the eight rows from `row` on is at `row * LANE_COUNT + k * LANE_COUNT`.
+/// A [TileConverter] leaves lane `k` of the rows from `row` on, which is a multiple of [#LANE_COUNT], at
+/// `row * ROW_STRIDE + k * LANE_STRIDE`. It repeats the last row to fill a vector, so that no kernel needs a mask.
 final class RowTile {
-    static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_512;
-    static final VectorSpecies<Integer> INTEGERS = IntVector.SPECIES_512;
-    static final VectorSpecies<Long> LONGS = LongVector.SPECIES_512;
-    static final int LANE_COUNT = 8;
+    static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Integer> INTEGERS = IntVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+    static final int LANE_COUNT = LONGS.length();
     static final int MAX_ROW_COUNT = 128;
+
+    static final int ROW_STRIDE = VectorSupport.HAS_BYTE_PERMUTATION ? LANE_COUNT : 1;
+    static final int LANE_STRIDE = VectorSupport.HAS_BYTE_PERMUTATION ? LANE_COUNT : MAX_ROW_COUNT;
+
+    /// The bits below a number in its word. Byte permutations leave a second number there.
+    static final int SLOT_SHIFT = VectorSupport.HAS_BYTE_PERMUTATION ? Integer.SIZE : 0;
 
     private static final LongVector EVEN_LANES = LongVector.zero(LONGS).addIndex(2);
     private static final LongVector ODD_LANES = EVEN_LANES.add(1);
 
-    final long[] words = new long[MAX_ROW_COUNT * LANE_COUNT];
+    final long[] words = new long[MAX_ROW_COUNT * Long.BYTES];
 
-    /// Repeats the last of `rowCount` rows up to a multiple of eight, so that no kernel needs a mask, and transposes
-    /// each eight rows in three rounds that separate even from odd lanes.
+    /// Transposes one vector per row, in three rounds that separate even from odd lanes.
     void transposeWords(int rowCount) {
         for (int row = rowCount; row % LANE_COUNT != 0; row++) {
             System.arraycopy(words, (rowCount - 1) * LANE_COUNT, words, row * LANE_COUNT, LANE_COUNT);

@@ -41,8 +41,9 @@ final class StringConverter implements FastConverter, RowColumn {
     public int convertFields(FieldBlock block) {
         interner.reviewHitRate(block.rowCount());
         // The few rows outside the regular blocks should not give a pattern's column dictionary entries.
-        boolean keepsPattern =
-                vector.getDictionary().getPattern() != null && block.rowCount() < FieldTable.MAX_PAIRED_ROW_COUNT;
+        boolean keepsPattern = vector.getDictionary().getPattern() != null
+                && block.rowCount() <= FieldTable.MAX_PAIRED_ROW_COUNT
+                && vector.getDictionary().getEntryCount() == 0;
         return kernel == null || keepsPattern ? convertEachField(block) : convertWords(block, kernel);
     }
 

@@ -35,7 +35,7 @@ final class StringKernel {
         int count = block.rowCount();
         heads = fields.loadFields(block, WordPosition.FIRST);
         tails = fields.loadWords(block, WordPosition.SECOND, secondWords);
-        TinyStringTable tinyTable = VectorSupport.HAS_BYTE_PERMUTATION ? interner.findTinyTable() : null;
+        TinyStringTable tinyTable = findTinyTable(interner);
         computeKeys(count, tinyTable == null ? interner.getHashShift() : 0);
         findCodes(tinyTable, block, interner, codes);
         return fields;
@@ -43,7 +43,7 @@ final class StringKernel {
 
     /// Like [#findFields] for the keys in a transposed [RowTile], from `keyIndex` on.
     FieldWords findKeys(long[] tile, int keyIndex, FieldBlock block, StringInterner interner, int[] codes) {
-        TinyStringTable tinyTable = interner.findTinyTable();
+        TinyStringTable tinyTable = findTinyTable(interner);
         heads = tileHeads;
         tails = secondWords;
         loadKeys(tile, keyIndex, block.rowCount(), tinyTable == null ? interner.getHashShift() : 0);
@@ -66,6 +66,10 @@ final class StringKernel {
         return matches;
     }
 
+    private static @Nullable TinyStringTable findTinyTable(StringInterner interner) {
+        return VectorSupport.HAS_BYTE_PERMUTATION ? interner.findTinyTable() : null;
+    }
+
     private void findCodes(
             @Nullable TinyStringTable tinyTable, FieldBlock block, StringInterner interner, int[] codes) {
         if (tinyTable == null) {
@@ -77,8 +81,9 @@ final class StringKernel {
 
     private void loadKeys(long[] tile, int keyIndex, int count, int hashShift) {
         for (int index = 0; index < count; index += LANE_COUNT) {
-            LongVector head = LongVector.fromArray(SPECIES, tile, keyIndex + index * LANE_COUNT);
-            LongVector tail = LongVector.fromArray(SPECIES, tile, keyIndex + LANE_COUNT + index * LANE_COUNT);
+            LongVector head = LongVector.fromArray(SPECIES, tile, keyIndex + index * RowTile.ROW_STRIDE);
+            LongVector tail =
+                    LongVector.fromArray(SPECIES, tile, keyIndex + RowTile.LANE_STRIDE + index * RowTile.ROW_STRIDE);
             head.intoArray(heads, index);
             tail.blend(
                             StringInterner.UNMATCHED_TAIL,

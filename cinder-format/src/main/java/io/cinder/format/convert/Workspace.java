@@ -15,7 +15,7 @@ public final class Workspace {
     private final @Nullable NumberKernel numberKernel = fields == null ? null : new NumberKernel(fields);
     private final @Nullable StringKernel stringKernel = fields == null ? null : new StringKernel(fields);
     private final @Nullable DateTimeKernel dateTimeKernel = fields == null ? null : new DateTimeKernel(fields);
-    private final @Nullable RowTile rowTile = VectorSupport.HAS_BYTE_PERMUTATION ? new RowTile() : null;
+    private final @Nullable RowTile rowTile = VectorSupport.IS_ENABLED ? new RowTile() : null;
     private int[] deferredRows = new int[0];
     private int[] rowOffsets = new int[0];
 

@@ -44,7 +44,7 @@ public final class RowPathWarmUp {
     private static final int MIN_BATCH_COUNT = 400;
 
     private static final int ROW_COUNT = 2_000;
-    private static final int JSON_ROW_COUNT = 200;
+    private static final int SHORT_ROW_COUNT = 200;
     private static final int CHUNK_BYTES = 1 << 20;
     private static final TableSchema SCHEMA = new TableSchema(
             0,
@@ -56,7 +56,9 @@ public final class RowPathWarmUp {
                     new Column(4, "day", DataType.DATE, false),
                     new Column(5, "amount", DataType.ofDecimal(12, 2), false),
                     new Column(6, "reference", DataType.BIGINT, true),
-                    new Column(7, "kind", DataType.STRING, true)),
+                    new Column(7, "kind", DataType.STRING, true),
+                    new Column(8, "method", DataType.STRING, false),
+                    new Column(9, "opened", DataType.DATE, true)),
             List.of(1, 2, 3),
             List.of(0),
             8,
@@ -66,12 +68,18 @@ public final class RowPathWarmUp {
     private final TaskWorkspace workspace = new TaskWorkspace(CHUNK_BYTES);
     private final SegmentMerger merger = new SegmentMerger();
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    private final Input csv = Input.of("csv", ROW_COUNT, fields -> String.join(",", fields));
-    private final Input json = Input.of("json", JSON_ROW_COUNT, RowPathWarmUp::formatJson);
+    private final List<Input> inputs = List.of(
+            Input.of(Map.of("format", "csv"), ROW_COUNT, fields -> String.join(",", fields)),
+            Input.of(Map.of("format", "json"), SHORT_ROW_COUNT, RowPathWarmUp::formatJson),
+            // Another NULL marker needs the kernels for single columns.
+            Input.of(
+                    Map.of("format", "csv", "null_value", "NULL"),
+                    SHORT_ROW_COUNT,
+                    fields -> String.join(",", fields).replace("\\N", "NULL")));
 
     private record Input(RowEncoder encoder, byte[] bytes) {
-        static Input of(String format, int rowCount, Function<List<String>, String> formatRow) {
-            InputOptions options = InputOptions.parse(Map.of("format", format), InputDialect.NATIVE);
+        static Input of(Map<String, String> optionValues, int rowCount, Function<List<String>, String> formatRow) {
+            InputOptions options = InputOptions.parse(optionValues, InputDialect.NATIVE);
             var random = new SplittableRandom(0);
             return new Input(
                     new RowEncoder(
@@ -92,13 +100,15 @@ public final class RowPathWarmUp {
         }
         Stopwatch stopwatch = Stopwatch.createStarted();
         var warmUp = new RowPathWarmUp();
+        int inputBytes =
+                warmUp.inputs.stream().mapToInt(input -> input.bytes().length).sum();
         boolean compiled = false;
         for (int batchCount = 0;
                 (!compiled || batchCount < MIN_BATCH_COUNT)
                         && stopwatch.elapsed().compareTo(TIMEOUT) < 0;
                 batchCount++) {
             // Compiled kernels allocate little besides the segments, which are smaller than the input.
-            compiled = warmUp.processBatch() < warmUp.csv.bytes().length + warmUp.json.bytes().length;
+            compiled = warmUp.processBatch() < inputBytes;
         }
         LOG.info("Warmed up the row path in {}: compiled={}", stopwatch, compiled);
     }
@@ -106,8 +116,8 @@ public final class RowPathWarmUp {
     /// Returns the bytes that parsing and encoding allocated.
     private long processBatch() {
         long initialBytes = threads.getCurrentThreadAllocatedBytes();
-        List<ByteBuffer> segments = encodeInput(csv);
-        encodeInput(json);
+        List<ByteBuffer> segments = encodeInput(inputs.getFirst());
+        inputs.stream().skip(1).forEach(this::encodeInput);
         long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - initialBytes;
         merger.mergeInMemory(SCHEMA, segments);
         return allocatedBytes;
@@ -138,11 +148,13 @@ public final class RowPathWarmUp {
                 day,
                 random.nextInt(1_000) + "." + random.nextInt(10, 100),
                 random.nextBoolean() ? "\\N" : Integer.toString(random.nextInt(1 << 24)),
-                random.nextBoolean() ? "\\N" : "k".repeat(random.nextInt(1, 20)));
+                random.nextBoolean() ? "\\N" : "k".repeat(random.nextInt(1, 20)),
+                random.nextBoolean() ? "card" : "cash",
+                "2020-02-02");
     }
 
     private static String formatJson(List<String> fields) {
         return """
-                {"id":%s,"number":%s,"code":"%s","time":"%s","day":"%s","amount":%s,"reference":"%s","kind":"%s"}""".formatted(fields.toArray()).replace("\"\\N\"", "null");
+                {"id":%s,"number":%s,"code":"%s","time":"%s","day":"%s","amount":%s,"reference":"%s","kind":"%s","method":"%s","opened":"%s"}""".formatted(fields.toArray()).replace("\"\\N\"", "null");
     }
 }

@@ -33,7 +33,11 @@ final class BitPacking {
         int position = output.getPosition();
         Arrays.fill(values, count, count + PADDING_COUNT, base);
         if (VectorSupport.isPreferred() && VectorBitPacker.supportsWidth(bitWidth)) {
-            VectorBitPacker.packValues(values, count, base, bitWidth, bytes, position);
+            int[] offsets = output.reserveIntegers(count + PADDING_COUNT);
+            for (int index = 0; index < count + PADDING_COUNT; index++) {
+                offsets[index] = (int) values[index];
+            }
+            packIntegers(offsets, 0, count, (int) base, bitWidth, bytes, position);
         } else if (4 * bitWidth <= WORD_CAPACITY_BITS) {
             packNarrowValues(values, count, base, bitWidth, bytes, position);
         } else if (bitWidth <= WORD_CAPACITY_BITS) {
@@ -46,15 +50,14 @@ final class BitPacking {
         output.setPosition(position + sizeBytes);
     }
 
-    /// Like [#packValues], through [PermutingKernels#packValues]. It leaves the array as it was.
+    /// Like [#packValues], for a width that the [VectorBitPacker] supports. It leaves the array as it was.
     static void packOffsets(int[] values, int start, int count, int base, int bitWidth, ByteWriter output) {
         int sizeBytes = getSizeBytes(count, bitWidth);
         int end = start + count;
         int paddedEnd = end + (-count & (PADDING_COUNT - 1));
         int[] following = paddedEnd > end ? Arrays.copyOfRange(values, end, paddedEnd) : values;
         Arrays.fill(values, end, paddedEnd, base);
-        PermutingKernels.packValues(
-                values, start, count, base, bitWidth, output.reserveBytes(sizeBytes), output.getPosition());
+        packIntegers(values, start, count, base, bitWidth, output.reserveBytes(sizeBytes), output.getPosition());
         System.arraycopy(following, 0, values, end, paddedEnd - end);
         output.setPosition(output.getPosition() + sizeBytes);
     }
@@ -78,6 +81,15 @@ final class BitPacking {
         }
         for (; index < count; index++, bitOffset += bitWidth) {
             target[targetOffset + index] = base + (loadBits(bytes, position, bitOffset) & mask);
+        }
+    }
+
+    private static void packIntegers(
+            int[] values, int start, int count, int base, int bitWidth, byte[] bytes, int position) {
+        if (VectorSupport.HAS_BYTE_PERMUTATION && bitWidth <= PermutingKernels.MAX_PACKED_BIT_WIDTH) {
+            PermutingKernels.packValues(values, start, count, base, bitWidth, bytes, position);
+        } else {
+            VectorBitPacker.packValues(values, start, count, base, bitWidth, bytes, position);
         }
     }
 

@@ -13,6 +13,7 @@ final class ByteWriter {
 
     private byte[] bytes = new byte[1024];
     private int position;
+    private int[] integers = new int[0];
 
     byte[] getBytes() {
         return bytes;
@@ -33,6 +34,12 @@ final class ByteWriter {
             bytes = Arrays.copyOf(bytes, Math.max(requiredLength, 2 * bytes.length));
         }
         return bytes;
+    }
+
+    /// Returns scratch memory for a kernel that writes here.
+    int[] reserveIntegers(int count) {
+        integers = ScratchArrays.ensureLength(integers, count);
+        return integers;
     }
 
     void writeByte(int value) {

@@ -63,14 +63,14 @@ record PackedIntegers(int count, long min, long max, int flags, int bitWidth, in
     /// @param unit 1 or [#MILLION]
     static void writeOffsets(
             int[] offsets, int start, int count, long base, long unit, long[] block, ByteWriter output) {
-        if (VectorSupport.isPermutationPreferred() && count >= BitPacking.PADDING_COUNT) {
-            ValueRange range = PermutingKernels.computeRange(offsets, start, count);
+        if (VectorSupport.isPreferred() && count >= NarrowingKernels.INTEGER_COUNT) {
+            ValueRange range = NarrowingKernels.computeRange(offsets, start, count);
             int bitWidth = range.getBitWidth();
             if (bitWidth == 0) {
                 writeConstant(base + unit * range.min(), count, output);
                 return;
             }
-            if (bitWidth <= PermutingKernels.MAX_PACKED_BIT_WIDTH
+            if (VectorBitPacker.supportsWidth(bitWidth)
                     && (unit == MILLION || range.getSpan() % MILLION != 0)
                     && !areAscending(offsets, start, count)) {
                 output.writeSignedVarint(base + unit * range.min());

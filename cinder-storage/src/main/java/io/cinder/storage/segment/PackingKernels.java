@@ -66,8 +66,8 @@ final class PackingKernels {
 
     /// Stores the distance from the minimum of a field of up to 31 bits, for `count` rows from `start` on.
     static void extractOffsets(long[] words, int start, int count, PackedField field, int[] target) {
-        if (VectorSupport.isPermutationPreferred()) {
-            PermutingKernels.extractOffsets(words, start, count, field, target);
+        if (VectorSupport.isPreferred()) {
+            NarrowingKernels.extractOffsets(words, start, count, field, target);
             return;
         }
         int shift = field.getShift();

@@ -25,7 +25,6 @@ final class PermutingKernels {
     private static final int VECTOR_BYTES = BYTES.length();
     private static final int INTEGER_COUNT = INTEGERS.length();
     private static final int LONG_COUNT = LONGS.length();
-    private static final IntVector EVEN_LANES = IntVector.zero(INTEGERS).addIndex(2);
     private static final LongVector LONG_INDEXES = LongVector.zero(LONGS).addIndex(1);
 
     /// The top byte of the first lane, which is always 0.
@@ -48,27 +47,6 @@ final class PermutingKernels {
                     .intoArray(target, index);
         }
         return end;
-    }
-
-    /// See [PackingKernels#extractOffsets].
-    static void extractOffsets(long[] words, int start, int count, PackedField field, int[] target) {
-        int shift = field.getShift();
-        int min = (int) field.getMin();
-        int mask = (int) field.getMask();
-        for (int index = 0; index < count; index += INTEGER_COUNT) {
-            LongVector low = LongVector.fromArray(LONGS, words, start + index).lanewise(VectorOperators.LSHR, shift);
-            LongVector high = LongVector.fromArray(LONGS, words, start + index + LONG_COUNT)
-                    .lanewise(VectorOperators.LSHR, shift);
-            EVEN_LANES
-                    .selectFrom(
-                            VectorClasses.INTEGERS.cast(
-                                    VectorClasses.LONGS.cast(low).reinterpretShape(INTEGERS, 0)),
-                            VectorClasses.INTEGERS.cast(
-                                    VectorClasses.LONGS.cast(high).reinterpretShape(INTEGERS, 0)))
-                    .sub(min)
-                    .and(mask)
-                    .intoArray(target, index);
-        }
     }
 
     /// See [PackingKernels#selectUnflagged].
@@ -101,21 +79,6 @@ final class PermutingKernels {
         for (int index = 0; index < count; index += INTEGER_COUNT) {
             IntVector.fromArray(INTEGERS, codes, index).selectFrom(low, high).intoArray(codes, index);
         }
-    }
-
-    /// Requires at least 16 values.
-    static ValueRange computeRange(int[] values, int start, int count) {
-        // Starting with the last lanes covers the values after the loop bound.
-        IntVector mins = IntVector.fromArray(INTEGERS, values, start + count - INTEGER_COUNT);
-        IntVector maxes = mins;
-        for (int index = 0; index < count - INTEGER_COUNT; index += INTEGER_COUNT) {
-            IntVector lanes = IntVector.fromArray(INTEGERS, values, start + index);
-            mins = mins.min(lanes);
-            maxes = maxes.max(lanes);
-        }
-        return new ValueRange(
-                VectorClasses.INTEGERS.cast(mins).reduceLanes(VectorOperators.MIN),
-                VectorClasses.INTEGERS.cast(maxes).reduceLanes(VectorOperators.MAX));
     }
 
     /// Packs `values[i] - base`. The values up to the next multiple of 16 must fit `bitWidth` too.

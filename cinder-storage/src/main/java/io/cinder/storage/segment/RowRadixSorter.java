@@ -18,6 +18,7 @@ final class RowRadixSorter {
     private static final int INSERTION_SORT_LIMIT = 16;
 
     private final int[] counts = new int[1 << MAX_SINGLE_DIGIT_BITS];
+    private final Prefetcher prefetcher = new Prefetcher();
     private long[] words = new long[0];
     private long[] spare = new long[0];
     private int rowBits;
@@ -58,6 +59,7 @@ final class RowRadixSorter {
             } else {
                 countDigits(words, count, shift, digitBits);
             }
+            prefetcher.prefetchWords(spare, count);
             for (int pass = 0; pass < passCount; pass++) {
                 long[] source = words;
                 sortByDigit(source, count, shift + pass * digitBits, digitBits, pass << digitBits, spare);

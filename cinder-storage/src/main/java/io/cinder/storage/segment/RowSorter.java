@@ -1,11 +1,15 @@
 package io.cinder.storage.segment;
 
+import com.google.common.math.LongMath;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.Int128Vector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.core.schema.TypeKind;
+import io.cinder.core.schema.Values;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -173,7 +177,12 @@ final class RowSorter {
                     BitPacking.getBitWidth(ranks.getRankCount())));
             return;
         }
-        fields.add(KeyField.Offset.ofField(words.getWords(column.values), column.values));
+        KeyField.Offset offsets = KeyField.Offset.ofField(words.getWords(column.values), column.values);
+        // Times that differ by at least one unit of their type also differ without the bits below that unit.
+        int lowBitCount = column.type.kind() == TypeKind.DATETIME
+                ? LongMath.log2(Values.MICROS_PER_SECOND / LongMath.pow(10, column.type.scale()), RoundingMode.FLOOR)
+                : 0;
+        fields.add(offsets.selectLeadingBits(Math.max(offsets.bitWidth() - lowBitCount, 0)));
         if (column.lowWords.getBitWidth() > 0) {
             long[] lowWords = new long[rows.getRowCount()];
             PackingKernels.extractField(words.getWords(column.lowWords), 0, lowWords.length, column.lowWords, lowWords);

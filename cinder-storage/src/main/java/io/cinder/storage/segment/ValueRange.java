@@ -42,10 +42,13 @@ record ValueRange(long min, long max) {
             // Starting with the last lanes covers the values after the loop bound.
             LongVector mins = LongVector.fromArray(SPECIES, values, count - SPECIES.length());
             LongVector maxes = mins;
-            for (int index = 0; index < SPECIES.loopBound(count); index += SPECIES.length()) {
-                LongVector lanes = LongVector.fromArray(SPECIES, values, index);
-                mins = mins.min(lanes);
-                maxes = maxes.max(lanes);
+            // Without AVX-512, a minimum of longs has the latency of two instructions, so each step takes two vectors.
+            for (int index = 0; index < count - SPECIES.length(); index += 2 * SPECIES.length()) {
+                LongVector first = LongVector.fromArray(SPECIES, values, index);
+                LongVector second = LongVector.fromArray(
+                        SPECIES, values, Math.min(index + SPECIES.length(), count - SPECIES.length()));
+                mins = mins.min(first.min(second));
+                maxes = maxes.max(first.max(second));
             }
             return new ValueRange(mins.reduceLanes(VectorOperators.MIN), maxes.reduceLanes(VectorOperators.MAX));
         }

@@ -5,7 +5,6 @@ import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -16,7 +15,6 @@ import jdk.incubator.vector.VectorSpecies;
 /// multiplications, so that a factor of 0 can clear a lane.
 final class VectorBitPacker {
     private static final VectorSpecies<Integer> INTEGERS = IntVector.SPECIES_PREFERRED;
-    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
     private static final int LANE_COUNT = INTEGERS.length();
     private static final int[] LANE_INDEXES = IntStream.range(0, LANE_COUNT).toArray();
 
@@ -38,7 +36,7 @@ final class VectorBitPacker {
     }
 
     /// Reads and writes whole vectors, beyond `count` too.
-    static void packValues(long[] values, int count, long base, int bitWidth, byte[] bytes, int position) {
+    static void packValues(int[] values, int start, int count, int base, int bitWidth, byte[] bytes, int position) {
         int tableIndex = (bitWidth - 1) * LANE_COUNT;
         IntVector lanes = IntVector.fromArray(INTEGERS, LANE_INDEXES, 0);
         IntVector firstLanes = IntVector.fromArray(INTEGERS, FIRST_LANES, tableIndex);
@@ -49,19 +47,14 @@ final class VectorBitPacker {
         IntVector factors4 = IntVector.fromArray(INTEGERS, FACTORS_4, tableIndex);
         IntVector factors8 = IntVector.fromArray(INTEGERS, FACTORS_8, tableIndex);
         for (int index = 0; index < count; index += LANE_COUNT) {
-            IntVector offsets = lanes.add(lanes)
-                    .selectFrom(
-                            VectorClasses.LONGS
-                                    .cast(LongVector.fromArray(LONGS, values, index))
-                                    .reinterpretShape(INTEGERS, 0),
-                            VectorClasses.LONGS
-                                    .cast(LongVector.fromArray(LONGS, values, index + LANE_COUNT / 2))
-                                    .reinterpretShape(INTEGERS, 0))
-                    .sub((int) base);
+            IntVector offsets =
+                    IntVector.fromArray(INTEGERS, values, start + index).sub(base);
             IntVector windows = offsets.or(lanes.add(1).selectFrom(offsets).mul(factors1));
             windows = windows.or(lanes.add(2).selectFrom(windows).mul(factors2));
             windows = windows.or(lanes.add(4).selectFrom(windows).mul(factors4));
-            windows = windows.or(lanes.add(8).selectFrom(windows).mul(factors8));
+            if (LANE_COUNT > 8) {
+                windows = windows.or(lanes.add(8).selectFrom(windows).mul(factors8));
+            }
             IntVector words = firstLanes
                     .selectFrom(offsets)
                     .lanewise(VectorOperators.LSHR, skippedBits)

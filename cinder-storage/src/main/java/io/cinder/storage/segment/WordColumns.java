@@ -37,10 +37,11 @@ final class WordColumns {
         return (long) Long.BYTES * wordCount * rowCount;
     }
 
-    /// Keeps only the arrays of the last rows, so that a wide and a long table do not add up to the product of both.
+    /// Keeps few more arrays than the last rows needed, so that a wide and a long table do not add up to the product of
+    /// both.
     void clear() {
-        if (wordCount > 0) {
-            words.subList(wordCount, words.size()).clear();
+        if (wordCount > 0 && words.size() > wordCount + 1) {
+            words.subList(wordCount + 1, words.size()).clear();
         }
         wordCount = 0;
         rowCount = 0;
