@@ -16,6 +16,7 @@ import io.cinder.protocol.node.NodeProber;
 import io.cinder.query.engine.DistributedQueryEngine;
 import io.cinder.query.engine.QueryLoop;
 import io.cinder.server.config.NodeConfig;
+import io.cinder.server.view.ViewDeltaScanner;
 import io.cinder.server.view.ViewFlushRunner;
 import io.cinder.server.view.ViewRepairRunner;
 import io.cinder.storage.StorageService;
@@ -52,6 +53,7 @@ public record NodeServices(
         return storage.start().thenApply(_ -> {
             NodeProber.start(context);
             new ViewRepairRunner(loader, engine.getBackgroundScanner(), registry).registerHandlers();
+            storage.getViewDeltaRecovery().setBaseRows(new ViewDeltaScanner(context, engine.getBackgroundScanner()));
             new ViewFlushRunner(loader, storage.getReplicaReader(), registry).registerHandlers();
             new RewriteService(loader, storage.getReplicaReader(), registry).registerHandlers();
             var backups = new BackupTasks(

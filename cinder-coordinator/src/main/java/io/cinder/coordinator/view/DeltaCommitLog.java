@@ -1,5 +1,6 @@
 package io.cinder.coordinator.view;
 
+import io.cinder.protocol.metadata.TabletVersionRanges;
 import io.cinder.protocol.view.ReadViewCommits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 
 /// The recent commits with deltas of one view partition, which every coordinator derives from the log. It is a bounded
 /// cache and is not stored. Confined to the event loop.
@@ -14,7 +16,7 @@ final class DeltaCommitLog {
     /// Replicas read it ten times a second, so this lasts over a second at 20,000 commits a second.
     private static final int CAPACITY = 1 << 15;
 
-    private record Entry(ReadViewCommits.Commit commit, BitSet buckets) {}
+    private record Entry(ReadViewCommits.Commit commit, BitSet buckets, List<TabletVersionRanges> baseVersions) {}
 
     private final Deque<Entry> entries = new ArrayDeque<>();
     private final long[] evictedPositions;
@@ -25,8 +27,8 @@ final class DeltaCommitLog {
         Arrays.fill(evictedPositions, startPosition);
     }
 
-    void addCommit(ReadViewCommits.Commit commit, BitSet buckets) {
-        entries.add(new Entry(commit, buckets));
+    void addCommit(ReadViewCommits.Commit commit, BitSet buckets, List<TabletVersionRanges> baseVersions) {
+        entries.add(new Entry(commit, buckets, baseVersions));
         if (entries.size() > CAPACITY) {
             evictFirst();
         }
@@ -36,6 +38,13 @@ final class DeltaCommitLog {
         while (!entries.isEmpty() && entries.getFirst().commit().position() <= position) {
             evictFirst();
         }
+    }
+
+    Optional<List<TabletVersionRanges>> findBaseVersions(long position) {
+        return entries.reversed().stream()
+                .filter(entry -> entry.commit().position() == position)
+                .findFirst()
+                .map(Entry::baseVersions);
     }
 
     long getEvictedPosition(int bucket) {

@@ -25,6 +25,7 @@ import io.cinder.protocol.view.CloseViewGeneration;
 import io.cinder.protocol.view.CommitViewFlush;
 import io.cinder.protocol.view.CommitViewRepair;
 import io.cinder.protocol.view.CreateMaterializedView;
+import io.cinder.protocol.view.DescribeViewCommit;
 import io.cinder.protocol.view.DropMaterializedView;
 import io.cinder.protocol.view.ReadViewCommits;
 import io.cinder.protocol.view.ViewFlush;
@@ -65,6 +66,7 @@ public record MaterializedViewCommands(
             generations.closeGeneration(command);
             return Empty.INSTANCE;
         });
+        handlers.addRead(DescribeViewCommit.class, generations::describeCommit);
         handlers.addCommand(CommitViewFlush.class, this::commitFlush);
         handlers.addInternalCommand(
                 DiscardViewGeneration.class,

@@ -21,8 +21,11 @@ import io.cinder.protocol.metadata.ViewCoverage;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.transaction.ViewDeltas;
 import io.cinder.protocol.view.CloseViewGeneration;
+import io.cinder.protocol.view.DescribeViewCommit;
 import io.cinder.protocol.view.ReadViewCommits;
+import io.cinder.protocol.view.RunViewRepair;
 import io.cinder.protocol.view.ViewFlush;
+import io.cinder.protocol.view.ViewRepair;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -126,7 +129,8 @@ public final class ViewGenerations implements ViewMaintenance {
                             .addCommit(
                                     new ReadViewCommits.Commit(
                                             base.getVersionSum() + 1, transactionId, buffered.getOpenStart()),
-                                    buckets);
+                                    buckets,
+                                    versions);
                 }
             }
         });
@@ -153,6 +157,34 @@ public final class ViewGenerations implements ViewMaintenance {
         return new ReadViewCommits.Response(results);
     }
 
+    RunViewRepair describeCommit(DescribeViewCommit request) {
+        Optional<Buffered> buffered = findBuffered(request.tabletId());
+        List<TabletVersionRanges> versions = buffered.flatMap(
+                        found -> getLog(found).findBaseVersions(request.position()))
+                .orElseThrow(() -> new CinderException(
+                        ErrorCode.VERSION_NOT_AVAILABLE,
+                        "The commit at position=%d of tabletId=%s is no longer known"
+                                .formatted(request.position(), request.tabletId())));
+        PartitionState partition = buffered.orElseThrow().partition;
+        PartitionState base = partitions.getBasePartition(partition);
+        return new RunViewRepair(
+                new ViewRepair(partition.getTable().getId(), partition.getKey(), partition.getId(), 0, 0, 0, versions),
+                base.getTable().getDescriptor(),
+                partition.toDescriptor(),
+                versions.stream()
+                        .map(ranges -> tablets.findTablet(ranges.tabletId())
+                                .orElseThrow()
+                                .getPlacement()
+                                .getCurrentNodeIds())
+                        .toList(),
+                store.getLogIndex(),
+                List.of(),
+                List.of(),
+                request.timeout(),
+                base.getBucketSets().isEmpty() ? null : base.toDescriptor(),
+                /* isBulk= */ false);
+    }
+
     Collection<Buffered> getBufferedPartitions() {
         return Collections.unmodifiableCollection(bufferedPartitions.values());
     }
@@ -165,9 +197,7 @@ public final class ViewGenerations implements ViewMaintenance {
     }
 
     void closeGeneration(CloseViewGeneration command) {
-        Buffered buffered = tablets.findTablet(command.tabletId())
-                .map(tablet -> bufferedPartitions.get(tablet.getPartition().getId()))
-                .orElse(null);
+        Buffered buffered = findBuffered(command.tabletId()).orElse(null);
         if (buffered == null || buffered.stored.closed() != null || buffered.getOpenStart() >= command.position()) {
             return;
         }
@@ -250,6 +280,11 @@ public final class ViewGenerations implements ViewMaintenance {
                 flushedPosition,
                 position,
                 log.listCommitsAfter(tablet.getIndex(), afterPosition));
+    }
+
+    private Optional<Buffered> findBuffered(TabletId tabletId) {
+        return tablets.findTablet(tabletId)
+                .map(tablet -> bufferedPartitions.get(tablet.getPartition().getId()));
     }
 
     private DeltaCommitLog getLog(Buffered buffered) {

@@ -21,6 +21,7 @@ import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.transaction.ViewDeltas;
 import io.cinder.protocol.view.SendViewDeltas;
 import io.cinder.storage.segment.EncodedSegment;
+import io.cinder.storage.view.DeltaEncoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -259,20 +260,6 @@ final class ViewDeltaSender {
         sentByTablet.put(tabletId, new Sent(sent.partCount() + 1, buffers.size()));
         List<ByteBuffer> unsent = buffers.subList(sent.bufferCount(), buffers.size());
         return new SendViewDeltas.Delta(
-                tabletId,
-                transactionId,
-                sent.partCount(),
-                isLast,
-                unsent.size() == 1 ? unsent.getFirst() : concatenateBuffers(unsent));
-    }
-
-    private static ByteBuffer concatenateBuffers(List<ByteBuffer> parts) {
-        int sizeBytes = 0;
-        for (ByteBuffer part : parts) {
-            sizeBytes += part.remaining();
-        }
-        ByteBuffer whole = ByteBuffer.allocate(sizeBytes);
-        parts.forEach(part -> whole.put(part.duplicate()));
-        return whole.flip();
+                tabletId, transactionId, sent.partCount(), isLast, DeltaEncoder.concatenateDeltas(unsent));
     }
 }

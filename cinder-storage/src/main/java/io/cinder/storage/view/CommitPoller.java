@@ -80,6 +80,7 @@ final class CommitPoller {
             Map<TabletBuffer, Long> neededPositions, ReadViewCommits.Response response) {
         Map<TabletId, ReadViewCommits.TabletCommits> tablets = indexTablets(response);
         List<TabletBuffer> unserved = new ArrayList<>();
+        boolean hasAdvanced = false;
         for (TabletBuffer buffer : neededPositions.keySet()) {
             ReadViewCommits.TabletCommits commits = tablets.get(buffer.tabletId);
             if (commits == null
@@ -87,11 +88,14 @@ final class CommitPoller {
                 unserved.add(buffer);
                 continue;
             }
+            hasAdvanced |= commits.position() > buffer.getKnownPosition();
             buffer.addCommits(commits);
             if (neededPositions.getOrDefault(buffer, 0L) > buffer.getKnownPosition()) {
                 unserved.add(buffer);
             }
         }
+        // A follower that is cut off from its leader still answers.
+        coordinatorNumber += hasAdvanced ? 0 : 1;
         return unserved;
     }
 

@@ -74,6 +74,20 @@ public final class DeltaEncoder {
         return deltas;
     }
 
+    /// Returns one delta with the rows of all.
+    public static ByteBuffer concatenateDeltas(List<ByteBuffer> deltas) {
+        if (deltas.size() == 1) {
+            return deltas.getFirst();
+        }
+        int sizeBytes = 0;
+        for (ByteBuffer delta : deltas) {
+            sizeBytes += delta.remaining();
+        }
+        ByteBuffer whole = ByteBuffer.allocate(sizeBytes);
+        deltas.forEach(delta -> whole.put(delta.duplicate()));
+        return whole.flip();
+    }
+
     /// Sorts the rows by cell, and returns the count of the consecutive cells of each tablet.
     private int orderRows(TableSchema schema, ColumnBatch batch, PartitionIndexer partitions) {
         int rowCount = batch.getRowCount();

@@ -4,7 +4,6 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
-import io.cinder.core.id.TransactionId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.memory.MemoryShare;
@@ -12,12 +11,10 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.TableSchema;
-import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.metadata.ViewSnapshot;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.view.CloseViewGeneration;
-import io.cinder.protocol.view.FetchViewDeltas;
 import io.cinder.protocol.view.SendViewDeltas;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -25,12 +22,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -51,20 +46,10 @@ public final class ViewBuffers {
     /// How long earlier snapshots stay readable, if memory allows.
     private static final Duration SNAPSHOT_RETENTION = Duration.ofSeconds(5);
 
-    /// A committed delta that neither its loader nor a peer has delivered by then becomes a hole.
-    private static final Duration MISSING_DELTA_TIMEOUT = Duration.ofSeconds(3);
-
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
-
-    /// A replica that lacks more deltas has been away for longer than its peers keep them.
-    private static final int MAX_MISSING_COUNT = 2_000;
-
-    private static final int MAX_FETCH_BYTES = 4 << 20;
 
     /// An assigned replica of a view.
     public record Assignment(TableSchema schema, List<NodeId> peerNodeIds) {}
-
-    private record Fetch(NodeId peerId, TabletId tabletId) {}
 
     private final NodeContext context;
     private final Scheduler scheduler;
@@ -74,10 +59,10 @@ public final class ViewBuffers {
     private final DeltaStore deltas;
     private final SummaryCache summaries;
     private final CommitPoller poller;
-    private final Counter fetchedCount;
+    private final DeltaRecovery recovery;
     private final Counter holeCount;
     private final Map<TabletId, TabletBuffer> buffers = new LinkedHashMap<>();
-    private final Set<Fetch> runningFetches = new HashSet<>();
+
     private boolean isWorking;
     private boolean isTicking;
     private long tickCount;
@@ -93,11 +78,7 @@ public final class ViewBuffers {
         summaries = new SummaryCache(pool, pool.getLimitBytes() / 4);
         summaries.registerMetrics(registry);
         poller = new CommitPoller(context, buffer -> removeBuffer(buffer.tabletId), this::startWorker);
-        fetchedCount = Counter.builder()
-                .name("cinder_view_fetched_deltas_total")
-                .help("Deltas of materialized views that this node has got from another replica")
-                .withoutExemplars()
-                .register(registry);
+        recovery = new DeltaRecovery(context, deltas, this::receiveDeltas, registry);
         holeCount = Counter.builder()
                 .name("cinder_view_discarded_buffers_total")
                 .help(
@@ -106,9 +87,10 @@ public final class ViewBuffers {
                 .withoutExemplars()
                 .register(registry);
         context.rpc().registerReceiver(SendViewDeltas.class, (_, message) -> receiveDeltas(message));
-        context.rpc()
-                .registerHandler(
-                        FetchViewDeltas.class, request -> CompletableFuture.completedFuture(findDeltas(request)));
+    }
+
+    public DeltaRecovery getRecovery() {
+        return recovery;
     }
 
     /// Waits until the replica has the deltas of `snapshot`. Otherwise the result fails with
@@ -176,19 +158,6 @@ public final class ViewBuffers {
         }
     }
 
-    private SendViewDeltas findDeltas(FetchViewDeltas request) {
-        List<SendViewDeltas.Delta> found = new ArrayList<>();
-        long sizeBytes = 0;
-        for (TransactionId transactionId : request.transactionIds()) {
-            Optional<SendViewDeltas.Delta> delta = deltas.findDelta(request.tabletId(), transactionId);
-            if (delta.isPresent() && sizeBytes < MAX_FETCH_BYTES) {
-                found.add(delta.get());
-                sizeBytes += delta.get().rows().remaining();
-            }
-        }
-        return new SendViewDeltas(context.clusterEpoch(), found);
-    }
-
     private void startTicking() {
         if (!isTicking) {
             isTicking = true;
@@ -234,35 +203,13 @@ public final class ViewBuffers {
         if (missing.isEmpty()) {
             return;
         }
-        if (missing.size() > MAX_MISSING_COUNT
-                || scheduler.getNanoTime() - missing.getFirst().foundNanos() >= MISSING_DELTA_TIMEOUT.toNanos()) {
-            holeCount.labelValues("missing_delta").inc();
-            buffer.discardThrough(missing.getFirst().commit().position());
-            return;
-        }
-        var request = new FetchViewDeltas(
-                buffer.tabletId,
-                missing.stream().map(delta -> delta.commit().transactionId()).toList());
-        for (NodeId peerId : findAssignment
+        List<NodeId> peerIds = findAssignment
                 .apply(buffer.tabletId)
                 .map(Assignment::peerNodeIds)
-                .orElse(List.of())) {
-            context.metadata().findCachedNode(peerId).ifPresent(peer -> fetchDeltas(peer, request));
-        }
-    }
-
-    private void fetchDeltas(NodeDescriptor peer, FetchViewDeltas request) {
-        var fetch = new Fetch(peer.getId(), request.tabletId());
-        if (runningFetches.add(fetch)) {
-            Futures.addCallback(
-                    context.rpc().call(peer.address(), request, REQUEST_TIMEOUT),
-                    scheduler,
-                    response -> {
-                        runningFetches.remove(fetch);
-                        fetchedCount.inc(response.deltas().size());
-                        receiveDeltas(response);
-                    },
-                    _ -> runningFetches.remove(fetch));
+                .orElse(List.of());
+        if (!recovery.continueRecovery(buffer.tabletId, peerIds, missing)) {
+            holeCount.labelValues("missing_delta").inc();
+            buffer.discardThrough(missing.getFirst().commit().position());
         }
     }
 

@@ -5,9 +5,9 @@
 /// once a minute, a *flush* loads one generation into the tablets, as an ordinary transaction. A scan reads the tablet
 /// and the later generations.
 ///
-/// A replica fetches a missing delta from its peers. If that fails, or after a restart, it has a *hole*: it refuses the
-/// scans that need the generation, and asks for its flush. If every replica of a tablet has a hole, the generation is
-/// computed again from the base rows.
+/// Only two replicas of a tablet buffer its deltas. One that misses a delta gets it from the other, or from the base
+/// rows. If it misses many, as after a restart, it has a *hole*: it refuses the scans that need the generation, and
+/// asks for its flush. If both have a hole, the generation becomes a gap of the view, which a repair fills.
 @NullMarked
 package io.cinder.storage.view;
 
