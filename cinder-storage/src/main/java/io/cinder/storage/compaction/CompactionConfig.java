@@ -62,6 +62,9 @@ public record CompactionConfig(
             // Few merges are then narrow, even with one push a minute.
             Duration.ofHours(1));
 
+    /// In multiples of `deferral`: a day, and time for the rewrite that follows its last load.
+    private static final int REWRITE_DEFERRAL_RATIO = 26;
+
     public SizeClass classifyRowset(Rowset rowset) {
         long sizeBytes = rowset.getMeanSegmentBytes();
         if (rowset.isDeferred() && !rowset.isUnmergeable()) {
@@ -97,7 +100,9 @@ public record CompactionConfig(
 
     /// Returns how long a replica of a table with `schema` keeps deferred rowsets that few queries read.
     Duration getDeferral(TableSchema schema) {
-        return deferral;
+        boolean isRewritten =
+                schema.hasSharedTablets() && !schema.hashColumnIds().isEmpty();
+        return isRewritten ? deferral.multipliedBy(REWRITE_DEFERRAL_RATIO) : deferral;
     }
 
     /// Returns how long a version stays readable by itself, in a table whose merges combine rows.
