@@ -61,3 +61,10 @@ wrong values, so such rows are rejected unless a property or the column's scale 
 - The Debezium inside Flink CDC names Kafka's logical types with its relocated package, so decimals first stayed in Base64.
 - The verifier's first run reported 64 wrong reads of 142, and the model was at fault: several commits share one log index, and their
   order is not observable. Sequence values now tie only between loads of one writer.
+
+## First run of `bench keys`
+
+One run, with four nodes on 16 cores of a machine whose load average was above 60, so the latencies say little. 10 million keys took
+494,500 changes a second for 30 s, beside 20 lookups a second and 6 scans, and all 609 answers matched the model. Pushes took 63 ms, and
+397 ms at p99, against a target of 250. The servers used 314 CPU-seconds until they had settled, which is 47,700 changes for each, on three
+replicas and with the queries. A billion keys, and an index larger than memory, were not run.
