@@ -87,29 +87,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <executions>
-          <!-- Machines without AVX-512 convert rows with other kernels. -->
-          <execution>
-            <id>narrow-vectors</id>
-            <goals>
-              <goal>test</goal>
-            </goals>
-            <configuration>
-              <argLine>${argLine} -XX:MaxVectorSize=32</argLine>
-              <reportNameSuffix>narrow-vectors</reportNameSuffix>
-              <includes>
-                <include>RegularRowsTest</include>
-                <include>ConversionTest</include>
-              </includes>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

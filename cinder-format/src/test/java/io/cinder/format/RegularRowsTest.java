@@ -88,6 +88,28 @@ class RegularRowsTest {
         }
     }
 
+    @Test
+    void messagesGiveTheRowsOfLines() {
+        for (int seed = 0; seed < 20; seed++) {
+            var random = new Random(seed);
+            RandomInput input = generateInput(random, seed % 4 == 0 ? Syntax.JSON : Syntax.CSV);
+            byte[] buffer = ParsedInput.padBytes(input.bytes(), random);
+            int[] offsets = IntStream.rangeClosed(0, input.bytes().length)
+                    .filter(index -> index == 0 || input.bytes()[index - 1] == '\n')
+                    .map(index -> InputChunk.PADDING_BYTES + index)
+                    .toArray();
+            ColumnBatch batch = input.plan().createBatch();
+
+            ParseResult result = new ChunkParser().parseMessages(input.plan(), buffer, offsets, ROW_COUNT, batch);
+
+            ParsedInput expected = ParsedInput.parse(input.plan(), input.bytes(), SMALL_CHUNK_BYTES);
+            List<List<Object>> rows = new ArrayList<>();
+            addRows(batch, rows);
+            assertThat(rows.equals(expected.rows())).as("seed %d", seed).isTrue();
+            assertThat(result.rejectedRowCount()).isEqualTo(expected.rejectedRowCount());
+        }
+    }
+
     private static void addRows(ColumnBatch batch, List<List<Object>> rows) {
         IntStream.range(0, batch.getRowCount()).forEach(row -> rows.add(batch.getRow(row)));
     }

@@ -57,6 +57,7 @@ public final class FieldTable {
     private int fieldCount;
     private int rowStride;
     private int rowCount;
+    private int plainRowCount;
 
     public FieldTable(int boundCount) {
         bounds = new int[boundCount];
@@ -76,6 +77,7 @@ public final class FieldTable {
         quote = NO_QUOTE;
         rowStride = 2 * fieldCount;
         rowCount = 0;
+        plainRowCount = 0;
         if (bounds.length < rowStride) {
             bounds = new int[rowStride];
         }
@@ -182,6 +184,12 @@ public final class FieldTable {
         rowOffsets[rowCount++] = offset;
     }
 
+    /// Like [#addRow(int)], for a row whose bounds all ascend.
+    public void addPlainRow(int offset) {
+        plainRowCount++;
+        addRow(offset);
+    }
+
     /// Like [#addRow(int)] in any layout, for a record that set the first `count` of `fields`.
     public void addRow(int offset, int[] fields, int count) {
         if (sparse) {
@@ -229,8 +237,9 @@ public final class FieldTable {
                     ? new FieldBlock(buffer, pairedBounds, 0, 2 * rowStride, rowCount, firstRow, NO_ROWS)
                     : null;
         }
-        // The bounds of paired rows need not follow the order of the text.
-        return indexed || !(sparse || VectorSupport.HAS_BYTE_PERMUTATION)
+        reserveBounds(rowCount * rowStride);
+        // The bounds of other paired rows need not follow the order of the text.
+        return indexed || plainRowCount == rowCount || !(sparse || VectorSupport.HAS_BYTE_PERMUTATION)
                 ? new FieldBlock(buffer, bounds, 0, rowStride, rowCount, firstRow, NO_ROWS)
                 : null;
     }

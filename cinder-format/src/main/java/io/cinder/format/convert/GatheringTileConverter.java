@@ -57,7 +57,9 @@ final class GatheringTileConverter implements TileConverter {
 
     @Override
     public void finishPlan(BitSet columnIndexes) {
-        members.forEach(member -> columnIndexes.set(member.columnIndex()));
+        if (members.stream().mapToInt(member -> member.column().getLaneCount()).sum() >= MIN_LANE_COUNT) {
+            members.forEach(member -> columnIndexes.set(member.columnIndex()));
+        }
     }
 
     @Override

@@ -7,9 +7,6 @@ import java.util.List;
 /// Converts up to eight lanes of a row with each few instructions. Requires [VectorSupport#HAS_BYTE_PERMUTATION], and
 /// rows whose bounds follow the order of their text.
 final class PermutingTileConverter implements TileConverter {
-    /// Fewer lanes are gathered faster one by one.
-    private static final int MIN_LANE_COUNT = 3;
-
     private record Member<T extends RowColumn>(int columnIndex, int bound, int firstLane, T column) {
         int getLaneBits() {
             return ((1 << column.getLaneCount()) - 1) << firstLane;

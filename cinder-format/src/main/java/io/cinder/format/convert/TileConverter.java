@@ -5,6 +5,9 @@ import java.util.BitSet;
 /// One plan of a [RowConverter]. It only accepts text: a column that fails is left to its [ColumnWriter]. Not
 /// thread-safe.
 interface TileConverter {
+    /// The kernels for single columns are as fast for fewer lanes.
+    int MIN_LANE_COUNT = 3;
+
     /// Offers a column, in the order of the fields.
     ///
     /// @param bound the index within a row of the bound before the field

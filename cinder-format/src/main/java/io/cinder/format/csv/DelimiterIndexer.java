@@ -104,7 +104,7 @@ final class DelimiterIndexer {
             return start;
         }
         bounds[index + 1] = end;
-        table.addRow(start);
+        table.addPlainRow(start);
         return Math.min(end + 1, limit);
     }
 

@@ -12,6 +12,8 @@ import io.cinder.sql.expression.StringLimit;
 import io.cinder.storage.segment.EncodedSegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /// Collects the segments of one chunk's batches, for a table and its materialized views. One thread uses it.
@@ -31,6 +33,7 @@ public final class ChunkOutput {
 
     private final TableSchema schema;
     private final List<ViewAggregator> views;
+    private final Set<Integer> viewColumns;
     private final TaskWorkspace workspace;
     private List<EncodedSegment> segments = new ArrayList<>();
     private long nextPosition;
@@ -46,6 +49,11 @@ public final class ChunkOutput {
     public ChunkOutput(TableSchema schema, List<ViewAggregator> views, long firstPosition, TaskWorkspace workspace) {
         this.nextPosition = firstPosition;
         this.views = views;
+        this.viewColumns = views.isEmpty()
+                ? Set.of()
+                : views.stream()
+                        .flatMap(view -> view.getSourceIndexes().stream())
+                        .collect(Collectors.toSet());
         this.schema = schema;
         this.workspace = workspace;
     }
@@ -66,11 +74,7 @@ public final class ChunkOutput {
         }
         List<EncodedSegment> added =
                 workspace.encoder.encodeBatch(schema, batch, stringBytes -> reserveMemory(batch, stringBytes));
-        if (!views.isEmpty()) {
-            added = new ArrayList<>(added);
-            added.set(0, added.getFirst().withViewDeltas(encodeDeltas(batch)));
-        }
-        addSegments(added);
+        addSegments(views.isEmpty() ? added : attachDeltas(added, batch));
     }
 
     /// Packs `batch` for a later [#encodeAppendedRows], or encodes the packed rows now if they fill the workspace.
@@ -82,7 +86,10 @@ public final class ChunkOutput {
             }
             appendedBatch = batch;
             workspace.encoder.appendBatch(schema, batch);
-            if (workspace.encoder.getAppendedBytes() > (long) MAX_APPENDED_CHUNK_COUNT * workspace.getChunkBytes()) {
+            if (workspace.encoder.getAppendedBytes() > (long) MAX_APPENDED_CHUNK_COUNT * workspace.getChunkBytes()
+                    || (!views.isEmpty()
+                            && workspace.encoder.getAppendedRowCount()
+                                    >= workspace.getMaxRowCount(viewColumns.size() + 1))) {
                 encodeAppendedRows();
             }
         }
@@ -93,8 +100,17 @@ public final class ChunkOutput {
         ColumnBatch batch = appendedBatch;
         if (batch != null) {
             appendedBatch = null;
-            addSegments(workspace.encoder.encodeAppendedRows(schema, stringBytes -> reserveMemory(batch, stringBytes)));
+            List<EncodedSegment> added =
+                    workspace.encoder.encodeAppendedRows(schema, stringBytes -> reserveMemory(batch, stringBytes));
+            addSegments(
+                    views.isEmpty() ? added : attachDeltas(added, workspace.encoder.unpackRows(schema, viewColumns)));
         }
+    }
+
+    private List<EncodedSegment> attachDeltas(List<EncodedSegment> added, ColumnBatch rows) {
+        List<EncodedSegment> result = new ArrayList<>(added);
+        result.set(0, added.getFirst().withViewDeltas(encodeDeltas(rows)));
+        return result;
     }
 
     private void addSegments(List<EncodedSegment> added) {

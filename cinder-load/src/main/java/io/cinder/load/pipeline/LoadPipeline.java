@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
 /// Turns one input into segments while it still arrives. It belongs to the event loop.
 ///
 /// Each chunk is one worker task, and needs a grant from [LoadAdmission]. The task first runs the sequential steps of
-/// the [StreamReader], then lets the next task start, and then parses and encodes in parallel with it. Results are
+/// the [StreamReader], then lets the next task start, and then encodes in parallel with it. Parsing is one of
+/// the sequential steps, unless the load is behind its input and a worker is idle. Results are
 /// consumed in input order, so line numbers are absolute and the reported error is the first one.
 public final class LoadPipeline {
     private static final Logger LOG = LoggerFactory.getLogger(LoadPipeline.class);
@@ -273,6 +274,11 @@ public final class LoadPipeline {
         return hasMoreOutput || feeder.hasPart();
     }
 
+    /// Returns whether further input already waits behind the task that is about to start.
+    private boolean isBehindInput() {
+        return feeder.hasPart() || hasMoreOutput;
+    }
+
     private void requestGrant(Runnable onGranted) {
         long sizeBytes = computeTaskCost();
         ticket.requestBytes(sizeBytes, () -> {
@@ -299,7 +305,11 @@ public final class LoadPipeline {
         account.addBytes(hasMoreOutput ? chunkBytes : 0);
         long taskIndex = startedTaskCount++;
         RowEncoder encoder = target == null ? null : target.encoder();
-        var work = new ChunkWork(taskIndex, next.part(), encoder);
+        var work = new ChunkWork(
+                taskIndex,
+                next.part(),
+                encoder,
+                isBehindInput() && context.tasks().hasIdleWorker());
         Function<TaskWorkspace, TaskResult> task = workspace -> {
             long startNanos = context.scheduler().getNanoTime();
             try {
@@ -325,10 +335,12 @@ public final class LoadPipeline {
         private final long taskIndex;
         private InputPart part;
         private final @Nullable RowEncoder encoder;
+        private final boolean parsesInParallel;
         private StreamReader.@Nullable Step retainedStep;
         private long retainedBytes;
 
-        ChunkWork(long taskIndex, InputPart part, @Nullable RowEncoder encoder) {
+        ChunkWork(long taskIndex, InputPart part, @Nullable RowEncoder encoder, boolean parsesInParallel) {
+            this.parsesInParallel = parsesInParallel;
             this.taskIndex = taskIndex;
             this.part = part;
             this.encoder = encoder;
@@ -356,7 +368,7 @@ public final class LoadPipeline {
         }
 
         private StreamReader.Step readStep(TaskWorkspace workspace) {
-            StreamReader.Step step = reader.readPart(takePart(), encoder, workspace);
+            StreamReader.Step step = reader.readPart(takePart(), encoder, parsesInParallel, workspace);
             if (step.encoding() != null && !step.isLast()) {
                 context.scheduler().execute(() -> {
                     releaseReader(taskIndex, step);

@@ -73,10 +73,9 @@ public final class RowEncoder {
         return mapping.readsCurrentTime();
     }
 
-    /// Returns whether [#openWindows] applies. Expressions and views need large batches.
+    /// Returns whether [#openWindows] applies. Expressions need the whole chunk, to run again after a preemption.
     boolean acceptsWindows() {
         return mapping.isProjection()
-                && views.isEmpty()
                 && !mapping.getSchema().isKeyTable()
                 && mapping.getSchema().columns().size() <= WindowEncoder.MAX_COLUMN_COUNT;
     }

@@ -25,10 +25,6 @@ final class StreamReader implements Closeable {
     /// The read-ahead of a Parquet reader.
     private static final long PARQUET_READER_BYTES = 16 << 20;
 
-    /// Windows are parsed within the sequential steps, at 0.25 to 2 GB/s. The rest of a longer input is copied in whole
-    /// chunks instead, which costs more CPU time but lets several workers parse.
-    private static final long MAX_WINDOWED_BYTES = 64 << 20;
-
     /// The work of a step that needs no state of the reader.
     interface Encoding {
         EncodedChunk encodeRows(TaskWorkspace workspace);
@@ -73,13 +69,15 @@ final class StreamReader implements Closeable {
     /// Releases `part`.
     ///
     /// @param encoder null to hash only
-    Step readPart(InputPart part, @Nullable RowEncoder encoder, TaskWorkspace workspace) {
+    /// @param parsesInParallel copies the whole chunk, so that the next step need not wait while it is parsed; that
+    ///     costs a tenth more CPU time than windows
+    Step readPart(InputPart part, @Nullable RowEncoder encoder, boolean parsesInParallel, TaskWorkspace workspace) {
         try {
             if (format == InputFormat.BATCHES) {
                 return readFrames(part, encoder);
             }
             return parquetChunks == null
-                    ? readInput(part, encoder, workspace)
+                    ? readInput(part, encoder, parsesInParallel, workspace)
                     : readParquetChunk(parquetChunks, workspace);
         } catch (IOException failure) {
             throw new CinderException(ErrorCode.DISK_FAILURE, "Cannot spool the Parquet body: " + failure, failure);
@@ -112,14 +110,15 @@ final class StreamReader implements Closeable {
         }
     }
 
-    private Step readInput(InputPart part, @Nullable RowEncoder encoder, TaskWorkspace workspace) throws IOException {
+    private Step readInput(
+            InputPart part, @Nullable RowEncoder encoder, boolean parsesInParallel, TaskWorkspace workspace)
+            throws IOException {
         if (encoder == null) {
             splitter = null;
         } else if (splitter == null && format != InputFormat.PARQUET) {
             splitter = encoder.getPlan().createSplitter();
         }
-        if (encoder == null
-                || (format != InputFormat.PARQUET && encoder.acceptsWindows() && inputBytes < MAX_WINDOWED_BYTES)) {
+        if (encoder == null || (format != InputFormat.PARQUET && encoder.acceptsWindows() && !parsesInParallel)) {
             return readWindows(part, encoder, workspace);
         }
         ChunkReader.Step step = chunkReader.readChunk(part.getBuffers(), part.isLast(), splitter, workspace);

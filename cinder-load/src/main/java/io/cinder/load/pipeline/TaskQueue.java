@@ -81,6 +81,7 @@ final class TaskQueue {
     private final MemoryReservation reservation;
     private final long workspaceBytes;
     private final long maxRunningCount;
+    private final int workerCount;
     private final Map<WorkClass, Deque<Task<?>>> queues = new EnumMap<>(WorkClass.class);
     private final Multiset<WorkClass> runningTasks = EnumMultiset.create(WorkClass.class);
     private final Multiset<Object> runningExpressionKeys = HashMultiset.create();
@@ -97,10 +98,13 @@ final class TaskQueue {
         pool = environment.memory().getPool(MemoryShare.LOAD);
         reservation = pool.openReservation("workspaces");
         workspaceBytes = (long) WORKSPACE_CHUNK_COUNT * config.chunkBytes();
-        maxRunningCount = Math.clamp(
-                config.memoryBudgetBytes() / 2 / workspaceBytes,
-                2,
-                2 * environment.workers().getParallelism(WorkClass.LOAD));
+        workerCount = environment.workers().getParallelism(WorkClass.LOAD);
+        maxRunningCount = Math.clamp(config.memoryBudgetBytes() / 2 / workspaceBytes, 2, 2 * workerCount);
+    }
+
+    /// Returns whether a further task could run beside the next one.
+    boolean hasIdleWorker() {
+        return runningTasks.size() + 2 <= Math.min(maxRunningCount, workerCount);
     }
 
     long getMaxBacklogCount() {

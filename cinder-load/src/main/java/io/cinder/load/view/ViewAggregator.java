@@ -37,6 +37,11 @@ public final class ViewAggregator {
                 .toList();
     }
 
+    /// Returns the columns of the table that [#aggregateBatch] reads.
+    public List<Integer> getSourceIndexes() {
+        return sourceIndexes;
+    }
+
     public MaterializedView getView() {
         return view;
     }

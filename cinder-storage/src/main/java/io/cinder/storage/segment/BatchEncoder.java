@@ -1,12 +1,18 @@
 package io.cinder.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.schema.TableSchema;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /// Turns rows into one load segment per tablet. Holds scratch memory; one thread at a time may use it.
 ///
@@ -22,6 +28,9 @@ public final class BatchEncoder {
     private final RowGroupEncoder encoder = new RowGroupEncoder();
     private final SegmentWriter writer = new SegmentWriter(output, encoder);
     private int[] rowOrder = new int[0];
+    private @Nullable SortedPackedRows encodedRows;
+    private ColumnBatch unpackedRows = ColumnBatch.create(List.of(), 0);
+    private Set<Integer> unpackedIndexes = Set.of();
 
     /// Partitions, buckets, sorts and encodes `batch`, which has the columns of `schema`.
     public List<EncodedSegment> encodeBatch(TableSchema schema, ColumnBatch batch) {
@@ -47,6 +56,7 @@ public final class BatchEncoder {
     public void startRows() {
         tablets.clear();
         packedRows.clear();
+        encodedRows = null;
     }
 
     /// Copies at least one row. Since [#startRows], all batches have the same dictionaries, which only grow.
@@ -54,6 +64,10 @@ public final class BatchEncoder {
         tablets.addBatch(schema, batch);
         encoder.appendHashes(schema, batch, packedRows.getRowCount());
         packedRows.appendBatch(batch);
+    }
+
+    public int getAppendedRowCount() {
+        return packedRows.getRowCount();
     }
 
     /// Returns the scratch memory that the appended rows take until they are encoded.
@@ -65,7 +79,24 @@ public final class BatchEncoder {
     public List<EncodedSegment> encodeAppendedRows(TableSchema schema, LongConsumer onStringBytes) {
         SortedPackedRows sorted =
                 sorter.sortRows(schema, packedRows, tablets.listKeyFields(), listRows(packedRows.getRowCount()));
+        encodedRows = sorted;
         return encodeRows(schema, sorted, onStringBytes, rowGroups -> encoder.encodeRowGroups(sorted, rowGroups));
+    }
+
+    /// Returns the rows of the last [#encodeAppendedRows] in sorted order, until the next [#startRows]. Only the
+    /// vectors
+    /// at `columnIndexes` have values.
+    public ColumnBatch unpackRows(TableSchema schema, Set<Integer> columnIndexes) {
+        SortedPackedRows rows = requireNonNull(encodedRows);
+        if (!columnIndexes.equals(unpackedIndexes)
+                || !schema.getColumnTypes().equals(Lists.transform(unpackedRows.getVectors(), ColumnVector::getType))) {
+            unpackedIndexes = columnIndexes;
+            unpackedRows = ColumnBatch.create(schema.getColumnTypes(), 0);
+        }
+        unpackedRows.clear();
+        columnIndexes.forEach(index -> rows.unpackColumn(index, unpackedRows.getVector(index)));
+        unpackedRows.setRowCount(rows.getRowCount());
+        return unpackedRows;
     }
 
     private int[] listRows(int rowCount) {

@@ -90,6 +90,29 @@ final class SortedPackedRows implements SortedRows {
         return SortKey.encodeValue(vector, 0);
     }
 
+    /// Decodes a column in sorted order into an empty vector, which then shares its dictionary.
+    void unpackColumn(int columnIndex, ColumnVector target) {
+        PackedColumn column = getColumn(columnIndex);
+        int rowCount = getRowCount();
+        target.ensureCapacity(rowCount + PackingKernels.PADDING_COUNT);
+        long[] words = getSortedWords(column.values);
+        switch (target) {
+            case LongVector longs -> PackingKernels.extractField(words, 0, rowCount, column.values, longs.getValues());
+            case Int128Vector decimals -> {
+                PackingKernels.extractField(words, 0, rowCount, column.values, decimals.getHighWords());
+                PackingKernels.extractField(
+                        getSortedWords(column.lowWords), 0, rowCount, column.lowWords, decimals.getLowWords());
+            }
+            case StringVector strings -> {
+                strings.shareDictionary(requireNonNull(column.dictionary));
+                PackingKernels.extractOffsets(words, 0, rowCount, column.values, strings.getCodes());
+            }
+        }
+        if (column.mayHaveNulls()) {
+            unpackNulls(getSortedWords(column.nulls), column.nulls, target);
+        }
+    }
+
     PackedColumn getColumn(int columnIndex) {
         return rows.getColumns().get(columnIndex);
     }
@@ -112,12 +135,16 @@ final class SortedPackedRows implements SortedRows {
             codes[row] = (int) column.values.decodeValue(words[row]);
         }
         if (column.mayHaveNulls()) {
-            long[] nullWords = rows.getWords().getWords(column.nulls);
-            boolean[] nulls = strings.getNullsForWrite();
-            for (int row = 0; row < nulls.length; row++) {
-                nulls[row] = column.nulls.decodeValue(nullWords[row]) != 0;
-            }
+            unpackNulls(rows.getWords().getWords(column.nulls), column.nulls, strings);
         }
         return strings;
+    }
+
+    private void unpackNulls(long[] words, PackedField field, ColumnVector target) {
+        boolean[] nulls = target.getNullsForWrite();
+        int shift = field.getShift();
+        for (int row = 0; row < getRowCount(); row++) {
+            nulls[row] = ((words[row] >>> shift) & 1) != 0;
+        }
     }
 }

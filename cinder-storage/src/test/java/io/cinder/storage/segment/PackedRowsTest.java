@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +92,20 @@ class PackedRowsTest {
         assertThat(encoder.encodeAppendedRows(schema, _ -> {}))
                 .as("seed %d", seed)
                 .isEqualTo(expected);
+        Set<Integer> columnIndexes =
+                IntStream.range(0, schema.columns().size()).boxed().collect(Collectors.toSet());
+        ColumnBatch unpacked = encoder.unpackRows(schema, columnIndexes);
+        List<List<Object>> storedRows = expected.stream()
+                .flatMap(segment ->
+                        RandomTable.readRows(Segment.open(SegmentSource.of(segment.bytes())), schema.columns())
+                                .stream())
+                .toList();
+        assertThat(IntStream.range(0, unpacked.getRowCount())
+                        .mapToObj(unpacked::getRow)
+                        .toList()
+                        .equals(storedRows))
+                .as("seed %d", seed)
+                .isTrue();
         return expected;
     }
 }
