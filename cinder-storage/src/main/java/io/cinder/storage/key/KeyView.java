@@ -1,4 +1,5 @@
 package io.cinder.storage.key;
+import java.util.concurrent.atomic.AtomicReference;
 
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.segment.ResolutionStamp;
@@ -22,9 +23,9 @@ final class KeyView {
     /// The segments that may have a winning row, each with its effective versions.
     private final List<Source> sources = new ArrayList<>();
 
-    record Source(KeySegment segment, VersionSet versions) {
-        private KeyCursor openCursor() {
-            return new KeyCursor(segment, versions);
+    record Source(KeySegment segment, VersionSet versions, AtomicReference<ProbingMask.@Nullable HotKey> hotKey) {
+        private ProbingMask.Rival openRival() {
+            return new ProbingMask.Rival(new KeyCursor(segment, versions), hotKey);
         }
     }
 
@@ -45,7 +46,7 @@ final class KeyView {
             if (segment.hasRows() && !isHistory(segment)) {
                 VersionSet versions = getEffectiveVersions(segment);
                 if (!versions.isEmpty()) {
-                    sources.add(new Source(segment, versions));
+                    sources.add(new Source(segment, versions, new AtomicReference<>()));
                 }
             }
         }
@@ -170,11 +171,16 @@ final class KeyView {
         }
         // The rows of a version above the checked one have been compared with nothing.
         long comparedVersion = segment.getVersions().getMaxVersion() > checkedVersion ? 0 : checkedVersion;
-        List<KeyCursor> rivals = new ArrayList<>();
+        List<ProbingMask.Rival> rivals = new ArrayList<>();
         for (Source source : sources.reversed()) {
-            if (source.versions().getMaxVersion() > comparedVersion) {
-                rivals.add(source.openCursor());
+            // A current segment has each key once, whether or not its stamp holds.
+            if (source.versions().getMaxVersion() > comparedVersion
+                    && !(source.segment().equals(segment) && segment.hasStamp(ResolutionStamp.Kind.CURRENT))) {
+                rivals.add(source.openRival());
             }
+        }
+        if (rivals.isEmpty()) {
+            return unmarked;
         }
         var probing = new ProbingMask(new KeyCursor(segment, VersionSet.ALL), rowGroupIndex, rivals);
         return (firstRow, offsets, count) ->

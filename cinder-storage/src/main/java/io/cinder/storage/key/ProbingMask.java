@@ -1,4 +1,7 @@
 package io.cinder.storage.key;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
+import io.cinder.storage.segment.Segment;
 
 import io.cinder.storage.segment.EncodedKey;
 import io.cinder.storage.segment.RowMask;
@@ -12,29 +15,38 @@ import java.util.List;
 final class ProbingMask implements RowMask.RowGroupMask {
     private final KeyCursor own;
     private final int rowGroupIndex;
-    private final List<KeyCursor> others;
+    private final List<Rival> rivals;
 
     private final EncodedKey key = new EncodedKey();
     private final RowRank rank = new RowRank();
     private final RowRank highestRank = new RowRank();
 
-    /// @param others the segments whose rows may supersede, with the versions of the snapshot; also that of `own`
-    ProbingMask(KeyCursor own, int rowGroupIndex, List<KeyCursor> others) {
+    /// A segment whose rows may supersede, which may be that of the row group.
+    ///
+    /// @param cursor with the versions of the snapshot
+    /// @param hotKey shared by all masks of the snapshot
+    record Rival(KeyCursor cursor, AtomicReference<@Nullable HotKey> hotKey) {}
+
+    /// The last key that had many rows in a segment. Each batch of that key would otherwise read all of them again.
+    record HotKey(EncodedKey key, boolean isFound, RowRank highestRank) {}
+
+    ProbingMask(KeyCursor own, int rowGroupIndex, List<Rival> rivals) {
         this.own = own;
         this.rowGroupIndex = rowGroupIndex;
-        this.others = others;
+        this.rivals = rivals;
     }
 
     @Override
     public int selectRows(int firstRow, int[] offsets, int count) {
         int remainingCount = count;
-        for (KeyCursor other : others) {
-            remainingCount = removeOutrankedRows(other, firstRow, offsets, remainingCount);
+        for (Rival rival : rivals) {
+            remainingCount = removeOutrankedRows(rival, firstRow, offsets, remainingCount);
         }
         return remainingCount;
     }
 
-    private int removeOutrankedRows(KeyCursor other, int firstRow, int[] offsets, int count) {
+    private int removeOutrankedRows(Rival rival, int firstRow, int[] offsets, int count) {
+        KeyCursor other = rival.cursor();
         int keptCount = 0;
         int index = 0;
         while (index < count) {
@@ -42,7 +54,7 @@ final class ProbingMask implements RowMask.RowGroupMask {
             own.copyKey(key);
             boolean hasLaterKey = other.seekKey(key);
             if (hasLaterKey && other.isAtKey(key)) {
-                boolean hasRival = findHighestRank(other);
+                boolean hasRival = findHighestRank(rival);
                 do {
                     own.readRank(rank);
                     if (!hasRival || RowRank.compareRanks(highestRank, rank) <= 0) {
@@ -61,15 +73,29 @@ final class ProbingMask implements RowMask.RowGroupMask {
         return keptCount;
     }
 
-    /// Returns whether `other` has a row of [#key] in the snapshot.
-    private boolean findHighestRank(KeyCursor other) {
+    /// Returns whether `rival` has a row of [#key] in the snapshot.
+    private boolean findHighestRank(Rival rival) {
+        HotKey known = rival.hotKey().get();
+        if (known != null && known.key().compareTo(key) == 0) {
+            highestRank.copyFrom(known.highestRank());
+            return known.isFound();
+        }
+        KeyCursor other = rival.cursor();
         boolean isFound = false;
+        long rowCount = 0;
         do {
+            rowCount++;
             if (other.readRank(rank) && (!isFound || RowRank.compareRanks(rank, highestRank) > 0)) {
                 highestRank.copyFrom(rank);
                 isFound = true;
             }
         } while (other.moveToNextRow() && other.isAtKey(key));
+        if (rowCount > Segment.BLOCK_ROW_COUNT) {
+            var hotKey = new HotKey(new EncodedKey(), isFound, new RowRank());
+            hotKey.key().copyFrom(key);
+            hotKey.highestRank().copyFrom(highestRank);
+            rival.hotKey().set(hotKey);
+        }
         return isFound;
     }
 

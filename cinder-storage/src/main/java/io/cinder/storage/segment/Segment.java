@@ -226,7 +226,7 @@ public final class Segment {
 
     /// Reads a whole row group at once, which is cheaper than [#readChunk] for most of its columns.
     List<ColumnChunk> readRowGroup(int rowGroupIndex, List<Column> columns) {
-        ChunkBytes bytes = readChunkBytes(rowGroupIndex, 0, footer.columnIds().length);
+        ChunkBytes bytes = readChunkBytes(rowGroupIndex, 0, footer.columnIds().length - (hasKeyIndex() ? 1 : 0));
         List<ColumnChunk> chunks = new ArrayList<>(columns.size());
         for (Column column : columns) {
             int columnIndex = footer.findColumnIndex(column.id());

@@ -84,7 +84,7 @@ final class SegmentWriter {
             stringBytes += rowGroup.stringSizes()[columnIndex];
         }
         if (schema.isKeyTable()) {
-            sizeBytes += writeKeyIndex(schema, rowGroup);
+            writeKeyIndex(schema, rowGroup);
         }
         maxRowGroupBytes = Math.max(maxRowGroupBytes, sizeBytes);
         rowGroupCount++;
@@ -171,8 +171,8 @@ final class SegmentWriter {
         SegmentFormat.finishFooter(footerStart, formatVersion, output);
     }
 
-    /// Ends a row group with the chunk of the [KeyIndex], and returns its length.
-    private int writeKeyIndex(TableSchema schema, RowGroup rowGroup) {
+    /// Ends a row group with the chunk of the [KeyIndex].
+    private void writeKeyIndex(TableSchema schema, RowGroup rowGroup) {
         List<Column> columns = SegmentMerger.listMergedColumns(schema);
         int start = output.getPosition();
         getKeyIndex()
@@ -185,7 +185,6 @@ final class SegmentWriter {
                         /* hasVersions= */ rowGroup.chunkOffsets().length == columns.size(),
                         output);
         rowGroupIndex.writeVarint((long) output.getPosition() - start);
-        return output.getPosition() - start;
     }
 
     private KeyIndexWriter getKeyIndex() {
