@@ -258,7 +258,7 @@ final class KeyCompactor {
             dispatchMerges();
         };
         Futures.addCallback(
-                replacer.replaceRowsets(candidate.tablet, rowsets, rewrite, () -> {}),
+                replacer.replaceRowsets(candidate.tablet, rowsets, isLarge ? WorkClass.BACKGROUND : WorkClass.KEY_INDEX, rewrite, () -> {}),
                 environment.scheduler(),
                 _ -> finish.run(),
                 _ -> {

@@ -1,4 +1,5 @@
 package io.cinder.storage.key;
+import io.cinder.core.runtime.WorkClass;
 
 import static java.util.Objects.requireNonNull;
 
@@ -147,7 +148,7 @@ public final class KeyTablets {
                     KeyRewrites.purgeRows(input, tablet.openHistory(segments, history), output, checkActive);
             result = result.thenCompose(hasErased -> replica.isRemoved()
                     ? CompletableFuture.completedFuture(hasErased)
-                    : replacer.replaceRowsets(tablet, List.of(input.rowset()), rewrite, beforeErasure)
+                    : replacer.replaceRowsets(tablet, List.of(input.rowset()), WorkClass.BACKGROUND, rewrite, beforeErasure)
                             .thenApply(isReplaced -> hasErased || isReplaced));
         }
         return result.whenComplete((_, _) -> lease.close());

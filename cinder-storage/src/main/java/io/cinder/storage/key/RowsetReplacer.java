@@ -43,7 +43,7 @@ final class RowsetReplacer {
 
     /// Returns whether it has replaced `inputs`, which must be live or leased.
     CompletableFuture<Boolean> replaceRowsets(
-            KeyTablet tablet, List<Rowset> inputs, Rewrite rewrite, Runnable beforeInstall) {
+            KeyTablet tablet, List<Rowset> inputs, WorkClass workClass, Rewrite rewrite, Runnable beforeInstall) {
         Replica replica = tablet.getReplica();
         TabletSegments segments = tablet.getSegments();
         StorageDisk disk = replica.selectDisk();
@@ -55,7 +55,7 @@ final class RowsetReplacer {
         FileLease inputLease = FileLease.of(
                 inputs.stream().flatMap(rowset -> rowset.getSegments().stream()).toList());
         return disk.submitTask(
-                        WorkClass.BACKGROUND,
+                        workClass,
                         () -> rewrite.writeRows(tabletLease, output)
                                 ? Optional.of(output.finishRowset(versions))
                                 : Optional.<Rowset>empty())
