@@ -21,7 +21,8 @@ public enum WorkClass {
     COPY,
     /// Adding deltas to the totals of materialized views. Memory fills if it falls behind.
     VIEW,
-    /// The work that keeps loads into key tables flowing: lookups in their indexes, many of which may wait for the disk,
+    /// The work that keeps loads into key tables flowing: lookups in their indexes, many of which may wait for the
+    /// disk,
     /// and short merges.
     KEY_INDEX,
 

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// The *driving* segments are those with rows that some vector has not seen. The others are only probed.
 final class JoinPlan {
-    /// Loads accumulate while lookups wait for the disk, so more drivers get more concurrent reads.
-    private static final int DRIVERS_PER_RANGE = 10;
+    /// Loads accumulate while lookups wait for the disk, so a tablet that falls behind gets more concurrent reads.
+    private static final int ROWS_PER_RANGE = 2_048;
 
     private static final int MAX_RANGE_COUNT = 8;
 
@@ -89,7 +89,10 @@ final class JoinPlan {
         Input largest = drivers.stream()
                 .max(Comparator.comparingLong(input -> input.segment().getRowCount()))
                 .orElseThrow();
-        int rangeCount = Math.clamp(drivers.size() / DRIVERS_PER_RANGE, 1, MAX_RANGE_COUNT);
+        long rowCount = drivers.stream()
+                .mapToLong(input -> input.segment().getRowCount())
+                .sum();
+        int rangeCount = Math.clamp(rowCount / ROWS_PER_RANGE, 1, MAX_RANGE_COUNT);
         List<KeyJoin> joins = new ArrayList<>();
         @Nullable EncodedKey startKey = null;
         for (int index = 1; index <= rangeCount; index++) {

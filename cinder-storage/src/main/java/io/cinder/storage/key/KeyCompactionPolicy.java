@@ -19,7 +19,7 @@ final class KeyCompactionPolicy {
     /// is half a million of them.
     static final int MAX_VERSION_TABLE_BYTES = 2 << 20;
 
-    static final double MAX_DEAD_ROW_FRACTION = 0.15;
+    private static final double MAX_DEAD_ROW_FRACTION = 0.15;
 
     /// A merge of fewer rows costs about as much as its fixed work.
     private static final long SMALL_ROW_COUNT = 2_048;

@@ -1,8 +1,10 @@
 package io.cinder.storage.key;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
@@ -13,7 +15,6 @@ import io.cinder.storage.key.SegmentHandle.KeyRowset;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -189,16 +190,12 @@ final class KeyCompactor {
         int backlog = config.countKeyBacklog(tablet.getReplica());
         boolean isUrgent = backlog - candidate.mergingRowsets.size() >= config.activeSegmentCount();
         List<RowsetSummary> summaries = resolution == null ? List.of() : resolution.summaries();
-        // Otherwise the backlog would postpone the repair that the resolution waits for.
-        if (isUrgent && tablet.isStalled()) {
-            summaries = tablet.getSegments().rowsets().stream()
-                    .sorted(Comparator.comparingLong(
-                            entry -> entry.rowset().getVersions().getMinVersion()))
-                    .map(RowsetSummary::estimate)
+        // Loads and repairs must not wait for a long pass, as after a revert, or for one that a gap prevents.
+        if (isUrgent) {
+            Map<Rowset, RowsetSummary> known = Maps.uniqueIndex(summaries, RowsetSummary::getRowset);
+            summaries = tablet.getSegments().listByVersion().stream()
+                    .map(entry -> requireNonNullElseGet(known.get(entry.rowset()), () -> RowsetSummary.estimate(entry)))
                     .toList();
-        } else {
-            // Loads that wait for a pass are no reason to merge the others early.
-            isUrgent &= summaries.size() >= config.activeSegmentCount();
         }
         return policy.selectInputs(new KeyCompactionPolicy.Situation(
                 summaries,
@@ -258,7 +255,12 @@ final class KeyCompactor {
             dispatchMerges();
         };
         Futures.addCallback(
-                replacer.replaceRowsets(candidate.tablet, rowsets, isLarge ? WorkClass.BACKGROUND : WorkClass.KEY_INDEX, rewrite, () -> {}),
+                replacer.replaceRowsets(
+                        candidate.tablet,
+                        rowsets,
+                        isLarge ? WorkClass.BACKGROUND : WorkClass.KEY_INDEX,
+                        rewrite,
+                        () -> {}),
                 environment.scheduler(),
                 _ -> finish.run(),
                 _ -> {

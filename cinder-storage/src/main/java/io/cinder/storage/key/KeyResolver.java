@@ -10,7 +10,6 @@ import io.cinder.storage.file.FileLease;
 import io.cinder.storage.replica.Replica;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -128,7 +127,9 @@ final class KeyResolver {
     private void finishPass(Pass pass) {
         pass.lease.close();
         resolving.remove(pass.tablet);
-        pass.tablet.recordPass(pass.result);
+        if (pass.result != null) {
+            pass.tablet.setResolution(pass.result);
+        }
         onResolved.accept(pass.tablet);
         startPasses();
     }
@@ -186,10 +187,8 @@ final class KeyResolver {
                 return next;
             }
             KeyView finished = view;
-            List<RowsetSummary> summaries = segments.rowsets().stream()
+            List<RowsetSummary> summaries = segments.listByVersion().stream()
                     .filter(entry -> entry.rowset().getVersions().getMaxVersion() <= version)
-                    .sorted(Comparator.comparingLong(
-                            entry -> entry.rowset().getVersions().getMinVersion()))
                     .map(entry -> RowsetSummary.compute(entry, finished))
                     .toList();
             result = new KeyTablet.Resolution(segments, version, reverts, summaries);

@@ -21,6 +21,9 @@ final class KeyRewrites {
     /// Nothing reads history segments in the ordinary course, so they merge only to bound their number.
     private static final int HISTORY_FAN_IN = 10;
 
+    /// Fewer cost a scan less than a further segment costs each lookup.
+    private static final int MIN_SEPARATE_TOMBSTONE_COUNT = 8_192;
+
     private KeyRewrites() {}
 
     /// The history of a table, for one tablet.
@@ -66,11 +69,11 @@ final class KeyRewrites {
             }
         }
 
-        /// Winning tombstones stay for good. Many of them get a segment of their own, which scans skip.
+        /// Winning tombstones stay for good, and their filler values widen the bounds of their blocks. So many of them
+        /// get a segment of their own, which scans skip.
         private List<List<SegmentSelection>> separateTombstones() {
             List<SegmentSelection> upserts = new ArrayList<>();
             List<SegmentSelection> tombstones = new ArrayList<>();
-            long winnerCount = 0;
             long tombstoneCount = 0;
             for (SegmentSelection selection : winners) {
                 Segment segment = selection.segment();
@@ -85,16 +88,16 @@ final class KeyRewrites {
                             RowBitmap.copyOf(requireNonNull(selection.mask()).openRowGroup(rowGroupIndex), rowCount);
                     upsertRows.add(rows.intersect(new RowBitmap(flags)));
                     tombstoneRows.add(rows.intersect(new RowBitmap(flags).invert()));
-                    winnerCount += rowCount - rows.countHiddenRows(0, rowCount);
                     tombstoneCount += rowCount - tombstoneRows.getLast().countHiddenRows(0, rowCount);
                 }
-                upserts.add(new SegmentSelection(segment, selection.versions(), upsertRows::get));
-                tombstones.add(new SegmentSelection(segment, selection.versions(), tombstoneRows::get));
+                if (index.countTombstones() < segment.getRowCount()) {
+                    upserts.add(new SegmentSelection(segment, selection.versions(), upsertRows::get));
+                }
+                if (index.countTombstones() > 0) {
+                    tombstones.add(new SegmentSelection(segment, selection.versions(), tombstoneRows::get));
+                }
             }
-            return tombstoneCount >= Segment.BLOCK_ROW_COUNT
-                            && tombstoneCount > KeyCompactionPolicy.MAX_DEAD_ROW_FRACTION * winnerCount
-                    ? List.of(upserts, tombstones)
-                    : List.of(winners);
+            return tombstoneCount >= MIN_SEPARATE_TOMBSTONE_COUNT ? List.of(upserts, tombstones) : List.of(winners);
         }
 
         private void addSegment(SegmentHandle handle) {
@@ -107,7 +110,7 @@ final class KeyRewrites {
         }
     }
 
-    /// Merges all rows but those of history segments, when a gap or a failure keeps the winners unknown.
+    /// Merges all rows but those of history segments, while the winners are unknown.
     static void mergeUnresolved(List<KeyRowset> inputs, KeyRowsetWriter output) throws IOException {
         List<SegmentSelection> selections = new ArrayList<>();
         for (KeyRowset input : inputs) {

@@ -4,10 +4,12 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.correction.ReadKeyHistory;
 import io.cinder.protocol.metadata.TransactionSet;
+import io.cinder.storage.compaction.IdleDetector;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
 import io.cinder.storage.replica.RowsetVerifier;
 import io.cinder.storage.segment.SnapshotPositions;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ final class KeyTablet {
     record Context(
             Scheduler scheduler,
             int epoch,
+            Duration idleDelay,
             KeyMemory memory,
             RowsetVerifier verifier,
             Consumer<KeyTablet> onRevertsChanged) {}
@@ -33,6 +36,7 @@ final class KeyTablet {
 
     private final Context context;
     private final Replica replica;
+    private final IdleDetector reads;
 
     private List<Rowset> rowsets = List.of();
     private TabletSegments segments = TabletSegments.EMPTY;
@@ -43,11 +47,11 @@ final class KeyTablet {
     private long revertsPosition = -1;
     private ReadKeyHistory.@Nullable Response history;
     private @Nullable Resolution resolution;
-    private boolean hasFailedPass;
 
     KeyTablet(Context context, Replica replica) {
         this.context = context;
         this.replica = replica;
+        reads = new IdleDetector(context.idleDelay(), context.scheduler().getNanoTime());
     }
 
     /// Any thread may call this.
@@ -99,10 +103,8 @@ final class KeyTablet {
         return resolution;
     }
 
-    /// @param result null if the pass has failed
-    void recordPass(@Nullable Resolution result) {
-        hasFailedPass = result == null;
-        resolution = result == null ? resolution : result;
+    void setResolution(Resolution result) {
+        resolution = result;
     }
 
     /// Returns whether a pass would derive anything. While a repair replaces resolved versions, it would lose facts.
@@ -117,9 +119,13 @@ final class KeyTablet {
                                         || !resolution.segments().equals(getSegments()))));
     }
 
-    /// Returns whether the newest loads cannot be resolved for now.
-    boolean isStalled() {
-        return hasFailedPass || reverts == null || replica.hasGap();
+    void recordRead() {
+        reads.recordWrite(context.scheduler().getNanoTime());
+    }
+
+    /// Returns whether a further read is likely soon.
+    boolean isBeingRead() {
+        return !reads.isIdle(context.scheduler().getNanoTime());
     }
 
     /// Any thread may call this. It blocks.

@@ -1,10 +1,10 @@
 package io.cinder.storage.key;
-import io.cinder.core.runtime.WorkClass;
 
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Environment;
+import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.correction.ReadKeyHistory;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.storage.compaction.CompactionConfig;
@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /// The replicas of key tables on one node: it resolves, compacts and purges them. It belongs to the event loop.
 ///
-/// A pass costs less per key the more loads it covers. So it starts when a read opens a snapshot, when a merge of the
-/// loads is due, and otherwise at the next maintenance.
+/// A pass costs less per key the more loads it covers. So unless the tablet is being read, it waits until a merge of
+/// the loads is due, or for the next maintenance.
 public final class KeyTablets {
     /// History expires this many idle delays late.
     private static final int IDLE_DELAYS_PER_HISTORY_READ = 5;
@@ -61,7 +61,12 @@ public final class KeyTablets {
         this.config = config;
         KeyMemory memory = KeyMemory.of(environment.memory().getPool(MemoryShare.KEY_TABLES));
         tabletContext = new KeyTablet.Context(
-                environment.scheduler(), context.clusterEpoch(), memory, verifier, this::requestPass);
+                environment.scheduler(),
+                context.clusterEpoch(),
+                config.idleDelay(),
+                memory,
+                verifier,
+                this::requestPass);
         replacer = new RowsetReplacer(
                 replicas,
                 verifier,
@@ -85,6 +90,7 @@ public final class KeyTablets {
         if (tablet == null) {
             return snapshot;
         }
+        tablet.recordRead();
         requestPass(tablet);
         return new KeyTabletSnapshot(tablet, snapshot, tablet.getSegments(), version);
     }
@@ -148,7 +154,8 @@ public final class KeyTablets {
                     KeyRewrites.purgeRows(input, tablet.openHistory(segments, history), output, checkActive);
             result = result.thenCompose(hasErased -> replica.isRemoved()
                     ? CompletableFuture.completedFuture(hasErased)
-                    : replacer.replaceRowsets(tablet, List.of(input.rowset()), WorkClass.BACKGROUND, rewrite, beforeErasure)
+                    : replacer.replaceRowsets(
+                                    tablet, List.of(input.rowset()), WorkClass.BACKGROUND, rewrite, beforeErasure)
                             .thenApply(isReplaced -> hasErased || isReplaced));
         }
         return result.whenComplete((_, _) -> lease.close());
@@ -182,10 +189,10 @@ public final class KeyTablets {
 
     private void handleTabletChange(KeyTablet tablet) {
         compactor.recordChange(tablet);
-        if (tablet.isStalled()) {
+        if (config.countKeyBacklog(tablet.getReplica()) >= config.activeSegmentCount()) {
             startMerges(tablet);
         }
-        if (isPassDue(tablet)) {
+        if (tablet.isBeingRead() || isPassDue(tablet)) {
             requestPass(tablet);
         }
     }

@@ -1,5 +1,4 @@
 package io.cinder.storage.key;
-import java.util.concurrent.atomic.AtomicReference;
 
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.segment.ResolutionStamp;
@@ -9,6 +8,7 @@ import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /// The winning rows of a key tablet at one version, with one set of reverts. Thread-safe; its masks may block.

@@ -1,12 +1,12 @@
 package io.cinder.storage.key;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
-import io.cinder.storage.segment.Segment;
 
 import io.cinder.storage.segment.EncodedKey;
 import io.cinder.storage.segment.RowMask;
+import io.cinder.storage.segment.Segment;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /// Merge on read: hides the rows of one row group that a row of other segments outranks. One thread at a time.
 ///

@@ -7,6 +7,7 @@ import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.key.SegmentHandle.KeyRowset;
 import io.cinder.storage.replica.Rowset;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -38,6 +39,13 @@ record TabletSegments(List<KeyRowset> rowsets) {
         }
         unused.values().forEach(SegmentHandle::close);
         return new TabletSegments(entries);
+    }
+
+    List<KeyRowset> listByVersion() {
+        return rowsets.stream()
+                .sorted(Comparator.comparingLong(
+                        entry -> entry.rowset().getVersions().getMinVersion()))
+                .toList();
     }
 
     /// Opens those of the rowsets with a version up to `lastVersion`. It blocks.

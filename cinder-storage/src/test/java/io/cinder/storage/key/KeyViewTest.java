@@ -120,7 +120,7 @@ class KeyViewTest {
         TableSchema schema = createSchema(KeyShape.STRING, /* hasSequence= */ true);
         for (int round = 0; round < 2; round++) {
             for (int load = 0; load < 20; load++) {
-                addLoad(schema, KeyShape.STRING, createChanges(random, 500, 100, /* hasSequence= */ true));
+                addLoad(schema, KeyShape.STRING, createChanges(random, 5_000, 420, /* hasSequence= */ true));
             }
             assertEquals(
                     4,
