@@ -167,7 +167,9 @@ final class ReplicaSelector {
             }
         }
         movedTablets.forEach((nodeId, moved) -> router.tryStartShadowScan(
-                        createScan(nodeId, moved, /* firstPageBytes= */ 1, /* isRedirectable= */ false), this::isTimely)
+                        createScan(nodeId, moved, /* firstPageBytes= */ 1, /* isRedirectable= */ false),
+                        isNarrow,
+                        this::isTimely)
                 .ifPresent(shadowScans::add));
         // While none of several nodes has answered, the scan is more likely large than stalled.
         scheduleHedge(assignments.size() == 1 ? config.hedgeDelay() : SlowNodePolicy.TOLERATED_BULK_DELAY);
@@ -405,10 +407,8 @@ final class ReplicaSelector {
     /// An attempt that a hedge has overtaken still reports its delay.
     private CompletableFuture<Void> measureDelay(RemoteScan scan, CompletableFuture<Void> pages) {
         return pages.whenComplete((_, _) -> {
-            long nowNanos = scheduler.getNanoTime();
             if (!isSplit) {
-                router.getDelays()
-                        .recordDelay(scan.getNodeId(), nowNanos - scan.getStartNanos() - scan.getCpuNanos(), nowNanos);
+                router.recordDelay(scan, scan.getCpuNanos());
             }
         });
     }

@@ -250,15 +250,25 @@ public final class ScanRouter {
         slowStart.recordTimelyScan(nodeId);
     }
 
+    void recordDelay(RemoteScan scan, long cpuNanos) {
+        long nowNanos = environment.scheduler().getNanoTime();
+        delays.recordDelay(scan.getNodeId(), nowNanos - scan.getStartNanos() - cpuNanos, nowNanos);
+    }
+
     /// Runs `scan` until its first page if [SlowStart] requests a shadow scan for its node, and then returns it.
-    Optional<RemoteScan> tryStartShadowScan(RemoteScan scan, Predicate<RemoteScan> isTimely) {
+    ///
+    /// @param isNarrow whether its delay counts, so that a slow node does not keep its whole load as shadow scans
+    Optional<RemoteScan> tryStartShadowScan(RemoteScan scan, boolean isNarrow, Predicate<RemoteScan> isTimely) {
         NodeId nodeId = scan.getNodeId();
         if (getReadiness(nodeId) != Readiness.WARMING_UP || !slowStart.tryStartShadowScan(nodeId)) {
             return Optional.empty();
         }
         countRequests("shadow", 1);
         Futures.addCallback(
-                scan.requestPage().whenComplete((_, _) -> {
+                scan.requestPage().whenComplete((page, _) -> {
+                    if (isNarrow) {
+                        recordDelay(scan, page == null ? 0 : page.cpuNanos());
+                    }
                     scan.close();
                     slowStart.endShadowScan(nodeId);
                 }),
