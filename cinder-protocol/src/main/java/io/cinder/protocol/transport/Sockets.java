@@ -1,5 +1,6 @@
 package io.cinder.protocol.transport;
 
+import io.cinder.core.runtime.system.SchedulerSlice;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -20,7 +21,15 @@ public final class Sockets {
     public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
-                new DefaultThreadFactory(threadName),
+                new DefaultThreadFactory(threadName) {
+                    @Override
+                    public Thread newThread(Runnable loop) {
+                        return super.newThread(() -> {
+                            SchedulerSlice.shortenSlice();
+                            loop.run();
+                        });
+                    }
+                },
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
