@@ -168,7 +168,6 @@ public final class NodeServer {
 
     /// Until the cluster has `Feature.QUERY_ADMISSION`, scans still use the sockets of the main loop.
     private static QueryLoop createQueryLoop(ServerProcess process) {
-
         process.laneScheduler.execute(ThreadPriority::lowerForQueries);
         Rpc mainRpc = new CrossLoopRpc(process.laneScheduler, process.environment.scheduler(), process.rpc);
         return new QueryLoop(process.laneScheduler, new SplitRpc(QUERY_CLASSES, process.laneRpc, mainRpc));

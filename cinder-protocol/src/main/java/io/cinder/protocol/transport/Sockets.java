@@ -1,6 +1,5 @@
 package io.cinder.protocol.transport;
 
-import io.cinder.core.runtime.system.SchedulerSlice;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -21,15 +20,7 @@ public final class Sockets {
     public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
-                new DefaultThreadFactory(threadName) {
-                    @Override
-                    public Thread newThread(Runnable loop) {
-                        return super.newThread(() -> {
-                            SchedulerSlice.shortenSlice();
-                            loop.run();
-                        });
-                    }
-                },
+                new DefaultThreadFactory(threadName),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 

@@ -221,9 +221,6 @@ public final class PooledWorkers implements Workers, AutoCloseable {
         }
         return worker -> threads.newThread(() -> {
             ThreadPriority.increaseNiceValue(niceIncrement);
-            if (workClass == WorkClass.QUERY) {
-                SchedulerSlice.shortenSlice();
-            }
             worker.run();
         });
     }
