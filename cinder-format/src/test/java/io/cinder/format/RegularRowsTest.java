@@ -42,7 +42,7 @@ class RegularRowsTest {
     @EnumSource
     void blocksGiveTheRowsAndErrorsOfSingleRecords(Syntax syntax) {
         long rowCount = 0;
-        for (int seed = 0; seed < 40; seed++) {
+        for (int seed = 0; seed < Integer.getInteger("cinder.seedCount", 40); seed++) {
             RandomInput input = generateInput(new Random(seed), syntax);
 
             ParsedInput actual = ParsedInput.parse(input.plan(), input.bytes(), Integer.MAX_VALUE);

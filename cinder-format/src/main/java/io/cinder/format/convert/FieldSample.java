@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /// @param example the index of the first row that has a longest value, or -1 if all are empty or NULL
 /// @param longCount the values that are too long for a key of a [StringInterner]
 record FieldSample(FieldBlock block, int example, int maxLength, int longCount, boolean hasSigns) {
+    /// The lane of the prefix accepts any field as long as the NULL marker, so that of the digits must refuse it.
+    private static final int MIN_PATTERN_DIGIT_COUNT = FieldMarkers.DEFAULT_NULL_MARKER.length() + 1;
+
     static FieldSample of(FieldBlock block) {
         int rowCount = block.rowCount();
         int example = -1;
@@ -50,7 +53,7 @@ record FieldSample(FieldBlock block, int example, int maxLength, int longCount, 
             digitCount++;
         }
         int prefixLength = maxLength - digitCount;
-        if (digitCount == 0 || prefixLength > Long.BYTES) {
+        if (digitCount < MIN_PATTERN_DIGIT_COUNT || prefixLength > Long.BYTES) {
             return null;
         }
         long prefix = Words.readWord(block.buffer(), block.getStart(example)) & Words.maskLowBytes(prefixLength);

@@ -39,7 +39,7 @@ class WindowEncoderTest {
 
     @Test
     void givesTheSegmentsAndErrorsOfOneBatch() {
-        for (int seed = 0; seed < 40; seed++) {
+        for (int seed = 0; seed < Integer.getInteger("cinder.seedCount", 40); seed++) {
             var random = new Random(seed);
             TableDefinition table = generateTable(random);
             String format = seed % 4 == 0 ? "json" : "csv";
@@ -54,6 +54,19 @@ class WindowEncoderTest {
             assertThat(expected.segments()).isNotEmpty();
             assertThat(actual).as("seed %d", seed).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void keepsTwoDigitsWithoutThePrefixOfTheOtherStrings() {
+        var random = new Random(1);
+        TableDefinition table = generateTable(random);
+        byte[] input = IntStream.range(0, 1_000)
+                .mapToObj(row -> "1,sku,2027-01-10 10:00:00,%s%02d,5\n".formatted(row == 500 ? "" : "R", row % 100))
+                .collect(Collectors.joining())
+                .getBytes(UTF_8);
+
+        assertThat(encodeWindows(createEncoder(table, Map.of("format", "csv")), input, random))
+                .isEqualTo(encodeBatch(createEncoder(table, Map.of("format", "csv", "where", "store = 1")), input));
     }
 
     private static RowEncoder createEncoder(TableDefinition table, Map<String, String> options) {
