@@ -44,8 +44,8 @@ public record CoordinatorConfig(
             Duration.ofDays(7),
             // Covers the time from a nightly load to the next one.
             Duration.ofHours(24),
-            // Off until the rewrite has passed the fault tests.
-            Duration.ZERO,
+            // Longer than a pause of the clients, and short beside the day for which a partition is live.
+            Duration.ofMinutes(10),
             // 18 s of 40,000 loads a minute on 32 tablets each, which exceeds the node timeout.
             32 << 20,
             // About 60 KB, and a few milliseconds of the event loop.

@@ -11,6 +11,7 @@ import io.cinder.core.schema.TableSchema;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.SortedMap;
@@ -49,6 +50,7 @@ public final class BucketSplitter {
     private final List<Bucket> buckets;
     private List<SegmentSelection> currentInputs = List.of();
     private @Nullable Group group;
+    private @Nullable MergeBuffer lastBuffer;
     private long[] bucketsByRow = new long[0];
     private boolean isFinished;
 
@@ -146,6 +148,11 @@ public final class BucketSplitter {
         /// By index of `inputVersions`, and all 0 between row groups.
         final int[] rowCounts;
 
+        /// The indexes of the `rowCounts` that are not 0.
+        final int[] usedIndexes;
+
+        final int[] blockOffsets = new int[Segment.BLOCK_ROW_COUNT];
+
         /// By offset from the first of `inputVersions`.
         final int[] versionIndexes;
 
@@ -165,6 +172,7 @@ public final class BucketSplitter {
             maxBufferedBytes =
                     Math.max(memoryBytes / 4, memoryBytes * 3 / 4 - 2 * MergePlanner.sumRowGroupBytes(segments));
             rowCounts = new int[inputVersions.size()];
+            usedIndexes = new int[inputVersions.size()];
             versionIndexes = new int
                     [inputVersions.isEmpty()
                             ? 0
@@ -176,7 +184,10 @@ public final class BucketSplitter {
             // A round of the scale 1 fills two row groups.
             long scratchBytes = MergeRounds.estimateScratchBytes(schema, Long.MAX_VALUE);
             int scale = Math.clamp(memoryBytes / 4 / scratchBytes, 1, Math.ceilDiv(buckets.size(), 2));
-            buffer = new MergeBuffer(schema, columns);
+            buffer = lastBuffer != null && lastBuffer.hasLayout(schema, columns)
+                    ? lastBuffer
+                    : new MergeBuffer(schema, columns);
+            lastBuffer = buffer;
             rounds = new MergeRounds(schema, columns, inputs, inputRowCount, buffer, scale);
         }
 
@@ -215,7 +226,7 @@ public final class BucketSplitter {
                 for (RowGroup rowGroup : batch) {
                     Bucket bucket = buckets.get((int) bucketsByRow[sorted.rowOrder()[rowGroup.from()]]);
                     bucket.addRowGroup(schema, sorted, rowGroup);
-                    countVersions(sorted, rowGroup, bucket);
+                    countVersions(rowGroup, bucket);
                     stringBytes +=
                             IntStream.of(rowGroup.stringSizes()).asLongStream().sum();
                 }
@@ -252,25 +263,34 @@ public final class BucketSplitter {
         }
 
         /// The version column is the last to be encoded, so it is still loaded.
-        private void countVersions(SortedBatch sorted, RowGroup rowGroup, Bucket bucket) {
-            OffsetColumnCursor rowVersions = requireNonNull(versionCursor);
-            int[] rowOrder = sorted.rowOrder();
+        private void countVersions(RowGroup rowGroup, Bucket bucket) {
             long minVersion = inputVersions.getFirst().version() + versionShift;
-            IntStream.Builder usedIndexes = IntStream.builder();
-            for (int position = rowGroup.from(); position < rowGroup.to(); position++) {
-                int index = versionIndexes[(int) (rowVersions.getValue(rowOrder[position]) - minVersion)];
-                if (rowCounts[index]++ == 0) {
-                    usedIndexes.add(index);
-                }
+            int usedCount = 0;
+            for (int start = rowGroup.from(); start < rowGroup.to(); start += Segment.BLOCK_ROW_COUNT) {
+                int count = Segment.getBlockSize(start, rowGroup.to());
+                requireNonNull(versionCursor).readDistances(start, count, minVersion, blockOffsets);
+                usedCount = countBlockRows(count, usedCount);
             }
-            usedIndexes.build().forEach(index -> {
+            for (int index : Arrays.copyOf(usedIndexes, usedCount)) {
                 SegmentVersion source = inputVersions.get(index);
                 var entry =
                         new SegmentVersion(source.version() + versionShift, source.transactionId(), rowCounts[index]);
                 bucket.versions.merge(entry.version(), entry, SegmentVersion::addRows);
                 rowCounts[index] = 0;
-            });
+            }
             rowCount += rowGroup.to() - rowGroup.from();
+        }
+
+        /// Counts the first `count` of `blockOffsets`, and returns the new number of `usedIndexes`.
+        private int countBlockRows(int count, int usedCount) {
+            int next = usedCount;
+            for (int position = 0; position < count; position++) {
+                int index = versionIndexes[blockOffsets[position]];
+                if (rowCounts[index]++ == 0) {
+                    usedIndexes[next++] = index;
+                }
+            }
+            return next;
         }
 
         private int getOffset(long version) {

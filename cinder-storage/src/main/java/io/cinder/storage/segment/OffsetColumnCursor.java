@@ -1,5 +1,6 @@
 package io.cinder.storage.segment;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -68,9 +69,18 @@ final class OffsetColumnCursor implements ColumnCursor {
         base += addend;
     }
 
-    /// Returns the value of a row that is not NULL.
-    long getValue(int row) {
-        return isConstant ? base : base + unit * offsets[row];
+    /// Stores `value - origin` for `count` positions of the sort order from `from` on. The column has no NULLs.
+    void readDistances(int from, int count, long origin, int[] target) {
+        int baseDistance = Math.toIntExact(base - origin);
+        if (isConstant) {
+            Arrays.fill(target, 0, count, baseDistance);
+            return;
+        }
+        OffsetKernels.gatherOffsets(offsets, rowOrder, from, count, target);
+        int factor = (int) unit;
+        for (int index = 0; index < count; index++) {
+            target[index] = baseDistance + factor * target[index];
+        }
     }
 
     @Override
