@@ -32,8 +32,11 @@ final class KeyCompactor {
     private final CompactionConfig config;
     private final KeyCompactionPolicy policy;
 
-    /// A merge of this size takes about as long as the loads of a hot tablet may wait for theirs.
+    /// A merge of this size takes a few seconds.
     private final long largeMergeBytes;
+
+    /// From this many running merges on, only short ones start.
+    private final int maxLongCount;
 
     /// The tablets that receive loads or may need a merge. Others cost nothing here.
     private final Map<KeyTablet, Candidate> candidates = new LinkedHashMap<>();
@@ -66,6 +69,7 @@ final class KeyCompactor {
         this.replacer = replacer;
         this.config = config;
         policy = new KeyCompactionPolicy(config);
+        maxLongCount = environment.workers().getParallelism(WorkClass.BACKGROUND);
         largeMergeBytes = 4 * config.largeSegmentBytes();
     }
 
@@ -125,18 +129,14 @@ final class KeyCompactor {
     }
 
     private void dispatchMerges() {
-        int maxCount = environment.workers().getParallelism(WorkClass.BACKGROUND);
         long nowNanos = environment.scheduler().getNanoTime();
-        while (runningCount < maxCount && !queue.isEmpty()) {
+        while (runningCount < 2 * maxLongCount && !queue.isEmpty()) {
             Candidate candidate = queue.removeFirst();
             Replica replica = candidate.tablet.getReplica();
             if (nowNanos - candidate.retryNanos < 0 || replica.isRemoved()) {
                 continue;
             }
-            // Large merges leave a worker free for those of the loads.
-            long limitBytes = Math.min(
-                    replica.selectDisk().getMonitor().getUsableBytes(),
-                    runningLargeCount < Math.max(1, maxCount - 1) ? Long.MAX_VALUE : largeMergeBytes);
+            long limitBytes = Math.min(replica.selectDisk().getMonitor().getUsableBytes(), getMaxMergeBytes());
             RowsetSummary expired = findExpiredRowset(candidate);
             List<RowsetSummary> inputs =
                     expired != null ? List.of() : selectInputs(candidate, candidate.loads.isIdle(nowNanos), limitBytes);
@@ -148,6 +148,14 @@ final class KeyCompactor {
                 queue.add(candidate);
             }
         }
+    }
+
+    /// Each size of merge leaves workers free for the smaller ones, whose inputs accumulate faster.
+    private long getMaxMergeBytes() {
+        if (runningCount >= maxLongCount) {
+            return config.largeSegmentBytes();
+        }
+        return runningLargeCount < Math.max(1, maxLongCount - 1) ? Long.MAX_VALUE : largeMergeBytes;
     }
 
     private boolean isAvailable(Candidate candidate, Rowset rowset) {
