@@ -1,4 +1,5 @@
 package io.cinder.storage.key;
+import io.cinder.storage.segment.VersionSet;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
@@ -48,12 +49,16 @@ final class KeyCompactor {
     private static final class Candidate {
         final KeyTablet tablet;
         final IdleDetector loads;
-        final Set<Rowset> mergingRowsets = new HashSet<>();
 
         /// The rowsets of which `checkedHistory` lets nothing expire.
         final Set<Rowset> checkedRowsets = new HashSet<>();
 
         ReadKeyHistory.@Nullable Response checkedHistory;
+
+        /// Those of the running merges. A rowset gets a new identity when its segments move to another file.
+        VersionSet mergingVersions = VersionSet.EMPTY;
+
+        int mergingRowsetCount;
         long publishedVersion;
         long retryNanos;
 
@@ -120,7 +125,7 @@ final class KeyCompactor {
     private boolean isSettled(Candidate candidate) {
         KeyTablet tablet = candidate.tablet;
         return tablet.getReplica().getSegmentCount() == 0
-                || (candidate.mergingRowsets.isEmpty()
+                || (candidate.mergingRowsetCount == 0
                         && tablet.findReverts() != null
                         && !tablet.needsPass()
                         && findExpiredRowset(candidate) == null
@@ -159,7 +164,7 @@ final class KeyCompactor {
     }
 
     private boolean isAvailable(Candidate candidate, Rowset rowset) {
-        return !candidate.mergingRowsets.contains(rowset)
+        return !candidate.mergingVersions.intersects(rowset.getVersions())
                 && candidate.tablet.getReplica().containsRowset(rowset);
     }
 
@@ -196,7 +201,7 @@ final class KeyCompactor {
         KeyTablet tablet = candidate.tablet;
         KeyTablet.Resolution resolution = findUsableResolution(tablet);
         int backlog = config.countKeyBacklog(tablet.getReplica());
-        boolean isUrgent = backlog - candidate.mergingRowsets.size() >= config.activeSegmentCount();
+        boolean isUrgent = backlog - candidate.mergingRowsetCount >= config.activeSegmentCount();
         List<RowsetSummary> summaries = resolution == null ? List.of() : resolution.summaries();
         // Loads and repairs must not wait for a long pass, as after a revert, or for one that a gap prevents.
         if (isUrgent) {
@@ -252,11 +257,14 @@ final class KeyCompactor {
     private void startRewrite(
             Candidate candidate, List<KeyRowset> inputs, boolean isLarge, RowsetReplacer.Rewrite rewrite) {
         List<Rowset> rowsets = List.copyOf(Lists.transform(inputs, KeyRowset::rowset));
-        candidate.mergingRowsets.addAll(rowsets);
+        VersionSet versions = VersionSet.unionOf(Lists.transform(rowsets, Rowset::getVersions));
+        candidate.mergingVersions = candidate.mergingVersions.union(versions);
+        candidate.mergingRowsetCount += rowsets.size();
         runningCount++;
         runningLargeCount += isLarge ? 1 : 0;
         Runnable finish = () -> {
-            rowsets.forEach(candidate.mergingRowsets::remove);
+            candidate.mergingVersions = candidate.mergingVersions.subtract(versions);
+            candidate.mergingRowsetCount -= rowsets.size();
             runningCount--;
             runningLargeCount -= isLarge ? 1 : 0;
             queue.add(candidate);
