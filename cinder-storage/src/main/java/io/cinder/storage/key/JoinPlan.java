@@ -17,6 +17,9 @@ final class JoinPlan {
 
     private static final int MAX_RANGE_COUNT = 8;
 
+    /// A lookup in all segments costs about as much as reading this many driving rows.
+    private static final int PROBE_COST_RATIO = 8;
+
     private final List<Member> members;
     private final long targetVersion;
     private final List<Input> drivers = new ArrayList<>();
@@ -26,7 +29,7 @@ final class JoinPlan {
     record Member(KeyView.Source source, SupersededRows vector) {}
 
     /// @param versions its effective ones up to the target
-    /// @param checkedVersion that of `vector` before the join
+    /// @param checkedVersion that of `vector` before the join, or 0 to compare all its rows again
     record Input(KeySegment segment, VersionSet versions, SupersededRows vector, long checkedVersion) {
         /// Returns whether it has rows that were not compared with the earlier ones.
         boolean hasUncheckedRows() {
@@ -51,6 +54,19 @@ final class JoinPlan {
             }
         }
         inputs.sort(Comparator.comparingLong(input -> -input.versions().getMaxVersion()));
+        long maxCheckedVersion =
+                inputs.stream().mapToLong(Input::checkedVersion).max().orElse(0);
+        // A small segment with an old stamp, as after a move to another file, would make all newer ones drive.
+        long newerRowCount = 0;
+        for (int index = 0; index < inputs.size(); index++) {
+            Input input = inputs.get(index);
+            if (input.checkedVersion() < maxCheckedVersion
+                    && input.segment().getRowCount() * PROBE_COST_RATIO < newerRowCount) {
+                inputs.set(
+                        index, new Input(input.segment(), input.versions(), input.vector(), /* checkedVersion= */ 0));
+            }
+            newerRowCount += input.segment().getRowCount();
+        }
         stopsAtUnmarkedRow = inputs.stream()
                 .allMatch(input -> input.checkedVersion() == inputs.getFirst().checkedVersion());
         long seenVersion = inputs.stream()

@@ -1,5 +1,4 @@
 package io.cinder.storage.key;
-import io.cinder.storage.segment.VersionSet;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
@@ -15,6 +14,7 @@ import io.cinder.storage.compaction.IdleDetector;
 import io.cinder.storage.key.SegmentHandle.KeyRowset;
 import io.cinder.storage.replica.Replica;
 import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.segment.VersionSet;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -93,9 +93,9 @@ class KeyViewTest {
     @ParameterizedTest
     @EnumSource(KeyShape.class)
     void returnsRowsOfModelThroughLoadsPassesMergesAndReverts(KeyShape shape) throws IOException {
-        for (int seed = 0; seed < 6; seed++) {
+        for (int seed = 0; seed < Integer.getInteger("cinder.seedCount", 6); seed++) {
             new KeyViewTest()
-                    .runSteps(shape, seed, /* stepCount= */ 40, /* keyCount= */ 20 << seed, /* maxRowCount= */ 300);
+                    .runSteps(shape, seed, /* stepCount= */ 40, /* keyCount= */ 20 << seed % 6, /* maxRowCount= */ 300);
         }
     }
 
