@@ -179,7 +179,7 @@ public final class BufferSnapshot {
 
         /// Takes rows of the tablet, with all columns, and returns the memory of all so far.
         public long addStoredRows(ColumnBatch rows) {
-            SliceMap slices = storedSlices == null ? new SliceMap(layout) : storedSlices;
+            SliceMap slices = storedSlices == null ? new SliceMap(layout, Long.MAX_VALUE) : storedSlices;
             storedSlices = slices;
             try {
                 for (EncodedSegment delta : hasOverflowed

@@ -33,10 +33,10 @@ final class Generation {
     private volatile long sizeBytes;
     private volatile boolean isInvalid;
 
-    Generation(DeltaLayout layout, long start, Lock lock) {
+    Generation(DeltaLayout layout, long start, Lock lock, long maxSizeBytes) {
         this.start = start;
         this.lock = lock;
-        slices = new SliceMap(layout);
+        slices = new SliceMap(layout, maxSizeBytes);
     }
 
     void appendDelta(long position, ByteBuffer delta) {
@@ -133,7 +133,7 @@ final class Generation {
         try {
             slices.addDelta(delta, sign);
         } catch (CinderException _) {
-            // A total has overflowed. The base rows, unlike a buffer, can keep such rows apart.
+            // A total has overflowed, or the totals are too many. A repair from the base rows has neither limit.
             isInvalid = true;
         }
     }

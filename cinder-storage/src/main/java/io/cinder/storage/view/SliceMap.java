@@ -1,5 +1,8 @@
 package io.cinder.storage.view;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
@@ -31,6 +34,7 @@ final class SliceMap {
             MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
     private final long[] block;
     private final int rowStride;
+ private final long maxSizeBytes;
     private Slice[] slices = new Slice[2];
     private int sliceCount;
 
@@ -43,7 +47,10 @@ final class SliceMap {
 
     private long sizeBytes;
 
-    SliceMap(DeltaLayout layout) {
+    /// @param maxSizeBytes beyond it, [#addDelta] throws `LIMIT_EXCEEDED`: totals can take 20 times the size of a
+    ///     delta
+    SliceMap(DeltaLayout layout, long maxSizeBytes) {
+ this.maxSizeBytes = maxSizeBytes;
         this.layout = layout;
         rowStride = WORDS + layout.wordCount;
         block = new long[rowStride * BLOCK_ROW_COUNT];
@@ -189,7 +196,10 @@ final class SliceMap {
         }
         if (magnitudes < 0 || magnitudes >= DeltaLayout.MAX_WORD) {
             throw DeltaLayout.createOverflow();
-        }
+ }
+ if (sizeBytes > maxSizeBytes) {
+ throw new CinderException(ErrorCode.LIMIT_EXCEEDED, "The totals of a materialized view exceed maxSizeBytes=" + maxSizeBytes);
+ }
     }
 
     private void fetchSlots(int end) {

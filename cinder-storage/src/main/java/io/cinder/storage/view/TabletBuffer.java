@@ -36,6 +36,7 @@ final class TabletBuffer {
     private final Scheduler scheduler;
     private final DeltaStore deltas;
     private final SummaryCache summaries;
+ private final long maxGenerationBytes;
     private final Lock totalsLock = new ReentrantLock(/* fair= */ true);
     private final List<Generation> generations = new ArrayList<>();
 
@@ -49,8 +50,9 @@ final class TabletBuffer {
     private long flushedPosition;
 
     TabletBuffer(
-            TabletId tabletId, TableSchema schema, Scheduler scheduler, DeltaStore deltas, SummaryCache summaries) {
-        this.tabletId = tabletId;
+            TabletId tabletId, TableSchema schema, Scheduler scheduler, DeltaStore deltas, SummaryCache summaries, long maxGenerationBytes) {
+ this.maxGenerationBytes = maxGenerationBytes;
+ this.tabletId = tabletId;
         this.layout = new DeltaLayout(schema);
         this.scheduler = scheduler;
         this.deltas = deltas;
@@ -150,7 +152,7 @@ final class TabletBuffer {
                 deltas.discardDelta(tabletId, commit.transactionId());
             } else if (deltas.isComplete(tabletId, commit.transactionId())) {
                 if (generations.isEmpty() || generations.getLast().start != commit.generationStart()) {
-                    generations.add(new Generation(layout, commit.generationStart(), totalsLock));
+                    generations.add(new Generation(layout, commit.generationStart(), totalsLock, maxGenerationBytes));
                 }
                 deltas.commitDelta(tabletId, commit, generations.getLast());
             } else {

@@ -66,6 +66,7 @@ public final class ViewBuffers {
     private boolean isWorking;
     private boolean isTicking;
     private long tickCount;
+ private long nextMemoryFlushTick;
 
     public ViewBuffers(
             NodeContext context, Function<TabletId, Optional<Assignment>> findAssignment, PrometheusRegistry registry) {
@@ -138,7 +139,7 @@ public final class ViewBuffers {
                 _ -> findAssignment
                         .apply(tabletId)
                         .map(assignment ->
-                                new TabletBuffer(tabletId, assignment.schema(), scheduler, deltas, summaries))
+                                new TabletBuffer(tabletId, assignment.schema(), scheduler, deltas, summaries, pool.getLimitBytes()))
                         .orElse(null));
     }
 
@@ -173,7 +174,7 @@ public final class ViewBuffers {
             buffer.resumeReads();
             recoverMissingDeltas(buffer);
             if (buffer.getGenerations().stream().anyMatch(Generation::isInvalid)) {
-                discardGenerations(buffer, "overflow");
+                discardGenerations(buffer, buffer.getTotalsBytes() > pool.getLimitBytes() ? "memory" : "overflow");
             }
             if (deltas.getTabletsWithPendingDeltas().contains(buffer.tabletId)
                     || buffer.getNeededPosition() > buffer.getKnownPosition()
@@ -186,8 +187,10 @@ public final class ViewBuffers {
         }
         deltas.expireDeltas(SNAPSHOT_RETENTION);
         limitMemory();
-        if (isSlowTick) {
-            flushLargestGeneration();
+        if (tickCount >= nextMemoryFlushTick) {
+ flushLargestGeneration();
+ }
+ if (isSlowTick) {
             buffers.values().removeIf(buffer -> buffer.isIdle() && !polled.contains(buffer));
         }
         poller.pollCommits(polled);
@@ -229,7 +232,8 @@ public final class ViewBuffers {
                 .mapToLong(Generation::getSizeBytes)
                 .sum();
         if (buffers.values().stream().mapToLong(getUnflushedBytes).sum() > pool.getLimitBytes() / 3) {
-            TabletBuffer largest = Collections.max(buffers.values(), Comparator.comparingLong(getUnflushedBytes));
+            nextMemoryFlushTick = tickCount + SLOW_TICK_COUNT;
+ TabletBuffer largest = Collections.max(buffers.values(), Comparator.comparingLong(getUnflushedBytes));
             largest.getGenerations().stream()
                     .filter(generation -> !largest.isFlushed(generation))
                     .findFirst()

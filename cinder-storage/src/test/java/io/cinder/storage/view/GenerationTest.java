@@ -72,7 +72,7 @@ class GenerationTest {
     @Test
     void readsEveryPositionInAnyOrder() {
         var random = new Random(1);
-        var generation = new Generation(LAYOUT, 0, lock);
+        var generation = new Generation(LAYOUT, 0, lock, Long.MAX_VALUE);
         for (int count = 0; count < 20; count++) {
             appendDelta(
                     generation,
@@ -91,7 +91,7 @@ class GenerationTest {
 
     @Test
     void refusesPositionBeforeForgottenDelta() {
-        var generation = new Generation(LAYOUT, 0, lock);
+        var generation = new Generation(LAYOUT, 0, lock, Long.MAX_VALUE);
         appendDelta(generation, new Random(1), 10, () -> BigDecimal.ONE);
         appendDelta(generation, new Random(2), 10, () -> BigDecimal.ONE);
         assertThat(generation.forgetDelta(1)).isFalse();
@@ -108,11 +108,21 @@ class GenerationTest {
 
     @Test
     void becomesInvalidIfSumOverflows() {
-        var generation = new Generation(LAYOUT, 0, lock);
+        var generation = new Generation(LAYOUT, 0, lock, Long.MAX_VALUE);
         appendDelta(generation, new Random(1), 200, () -> BigDecimal.TEN.pow(37));
         generation.applyDeltas(1);
 
         assertThat(generation.isInvalid()).isTrue();
+    }
+
+    @Test
+    void becomesInvalidWithinDeltaThatExceedsMemoryLimit() {
+        var generation = new Generation(LAYOUT, 0, lock, /* maxSizeBytes= */ 10_000);
+        appendDelta(generation, new Random(1), 10_000, () -> BigDecimal.ONE);
+        generation.applyDeltas(1);
+
+        assertThat(generation.isInvalid()).isTrue();
+        assertThat(generation.getSizeBytes()).isLessThan(30_000);
     }
 
     /// The amounts of the seeds are skewed, signed, equal, and mostly negative.
@@ -130,7 +140,7 @@ class GenerationTest {
         List<Generation> generations = new ArrayList<>();
         int hitCount = 0;
         for (int round = 0; round < 5; round++) {
-            generations.add(new Generation(LAYOUT, deltas.size(), lock));
+            generations.add(new Generation(LAYOUT, deltas.size(), lock, Long.MAX_VALUE));
             appendDelta(generations.getLast(), random, 8_000, drawAmount);
             appendDelta(generations.getLast(), random, 2_000, drawAmount);
             for (int count = 0; count < 6; count++) {
