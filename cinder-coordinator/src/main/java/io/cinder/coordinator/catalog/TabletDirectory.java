@@ -382,7 +382,7 @@ public final class TabletDirectory {
     }
 
     /// Loaders write to materialized views too, so the layout of a table includes those of its views.
-    private void recordLayoutChange(PartitionState partition) {
+    public void recordLayoutChange(PartitionState partition) {
         markLayoutChanged(partition);
         partition.findEnclosingSet().ifPresent(set -> markDescriptorChanged(set.getOwner()));
         Stream.concat(Stream.of(partition.getTable()), catalog.findBaseTable(partition.getTable()).stream())

@@ -1,6 +1,8 @@
 package io.cinder.coordinator.view;
 
+import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.metadata.TabletVersionRanges;
+import io.cinder.protocol.transaction.ViewDeltas;
 import io.cinder.protocol.view.ReadViewCommits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,7 +18,10 @@ final class DeltaCommitLog {
     /// Replicas read it ten times a second, so this lasts over a second at 20,000 commits a second.
     private static final int CAPACITY = 1 << 15;
 
-    private record Entry(ReadViewCommits.Commit commit, BitSet buckets, List<TabletVersionRanges> baseVersions) {}
+    private record Entry(ReadViewCommits.Commit commit, BitSet buckets, Source source) {}
+
+    /// What the deltas of a commit can be computed from.
+    record Source(TransactionId transactionId, List<TabletVersionRanges> baseVersions, int spreadCount) {}
 
     private final Deque<Entry> entries = new ArrayDeque<>();
     private final long[] evictedPositions;
@@ -27,8 +32,9 @@ final class DeltaCommitLog {
         Arrays.fill(evictedPositions, startPosition);
     }
 
-    void addCommit(ReadViewCommits.Commit commit, BitSet buckets, List<TabletVersionRanges> baseVersions) {
-        entries.add(new Entry(commit, buckets, baseVersions));
+    void addCommit(ReadViewCommits.Commit commit, ViewDeltas.Partition deltas, List<TabletVersionRanges> baseVersions) {
+        entries.add(new Entry(
+                commit, deltas.buckets(), new Source(commit.transactionId(), baseVersions, deltas.spreadCount())));
         if (entries.size() > CAPACITY) {
             evictFirst();
         }
@@ -40,11 +46,11 @@ final class DeltaCommitLog {
         }
     }
 
-    Optional<List<TabletVersionRanges>> findBaseVersions(long position) {
+    Optional<Source> findSource(long position) {
         return entries.reversed().stream()
                 .filter(entry -> entry.commit().position() == position)
                 .findFirst()
-                .map(Entry::baseVersions);
+                .map(Entry::source);
     }
 
     long getEvictedPosition(int bucket) {

@@ -28,6 +28,7 @@ import io.cinder.protocol.view.CreateMaterializedView;
 import io.cinder.protocol.view.DescribeViewCommit;
 import io.cinder.protocol.view.DropMaterializedView;
 import io.cinder.protocol.view.ReadViewCommits;
+import io.cinder.protocol.view.SpreadViewKey;
 import io.cinder.protocol.view.ViewFlush;
 import io.cinder.protocol.view.ViewRepair;
 import java.util.Optional;
@@ -44,6 +45,9 @@ public record MaterializedViewCommands(
         ViewGenerations generations) {
     /// Every load computes and sends the deltas of each.
     private static final int MAX_VIEWS_PER_TABLE = 8;
+
+    /// A query of a spread value reads several tablets, and each descriptor lists them all.
+    private static final int MAX_SPREAD_COUNT = 64;
 
     /// Keeps one command within a few milliseconds.
     private static final int MAX_CREATED_PARTITION_COUNT = 16;
@@ -67,6 +71,11 @@ public record MaterializedViewCommands(
             return Empty.INSTANCE;
         });
         handlers.addRead(DescribeViewCommit.class, generations::describeCommit);
+        handlers.addCommand(SpreadViewKey.class, command -> {
+            tablets.findTablet(command.tabletId())
+                    .ifPresent(tablet -> spreadKey(tablet.getPartition(), command.hash()));
+            return Empty.INSTANCE;
+        });
         handlers.addCommand(CommitViewFlush.class, this::commitFlush);
         handlers.addInternalCommand(
                 DiscardViewGeneration.class,
@@ -158,6 +167,17 @@ public record MaterializedViewCommands(
         PartitionState base = partitions.getBasePartition(partition);
         partitions.dropPartition(partition);
         partitions.tryCreatePartition(partition.getTable(), base);
+    }
+
+    private void spreadKey(PartitionState partition, long hash) {
+        ViewCoverage coverage = partition.getViewCoverage();
+        if (coverage != null
+                && partition.getBucketCount() > 1
+                && coverage.spreadHashes().size() < MAX_SPREAD_COUNT
+                && !coverage.spreadHashes().contains(hash)) {
+            partitions.updateCoverage(partition, coverage.addSpreadHash(hash));
+            tablets.recordLayoutChange(partition);
+        }
     }
 
     private CommitTransaction.Response commitFlush(CommitViewFlush command) {

@@ -27,7 +27,6 @@ import io.cinder.protocol.view.RunViewRepair;
 import io.cinder.protocol.view.ViewFlush;
 import io.cinder.protocol.view.ViewRepair;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -114,22 +113,22 @@ public final class ViewGenerations implements ViewMaintenance {
         if (addedVersions.isEmpty()) {
             return;
         }
-        Map<PartitionId, BitSet> bucketsByPartition = new HashMap<>();
+        Map<PartitionId, ViewDeltas.Partition> deltasByPartition = new HashMap<>();
         if (deltas != null) {
-            deltas.partitions().forEach(partition -> bucketsByPartition.put(partition.id(), partition.buckets()));
+            deltas.partitions().forEach(partition -> deltasByPartition.put(partition.id(), partition));
         }
         addedVersions.forEach((base, versions) -> {
             for (PartitionState partition : partitions.listViewPartitions(base)) {
-                BitSet buckets = bucketsByPartition.get(partition.getId());
-                if (buckets == null) {
+                ViewDeltas.Partition sent = deltasByPartition.get(partition.getId());
+                if (sent == null) {
                     addGaps(partition, versions);
-                } else if (!buckets.isEmpty()) {
+                } else if (!sent.buckets().isEmpty()) {
                     Buffered buffered = openGeneration(partition, base);
                     getLog(buffered)
                             .addCommit(
                                     new ReadViewCommits.Commit(
                                             base.getVersionSum() + 1, transactionId, buffered.getOpenStart()),
-                                    buckets,
+                                    sent,
                                     versions);
                 }
             }
@@ -157,17 +156,17 @@ public final class ViewGenerations implements ViewMaintenance {
         return new ReadViewCommits.Response(results);
     }
 
-    RunViewRepair describeCommit(DescribeViewCommit request) {
+    DescribeViewCommit.Response describeCommit(DescribeViewCommit request) {
         Optional<Buffered> buffered = findBuffered(request.tabletId());
-        List<TabletVersionRanges> versions = buffered.flatMap(
-                        found -> getLog(found).findBaseVersions(request.position()))
+        DeltaCommitLog.Source source = buffered.flatMap(found -> getLog(found).findSource(request.position()))
                 .orElseThrow(() -> new CinderException(
                         ErrorCode.VERSION_NOT_AVAILABLE,
                         "The commit at position=%d of tabletId=%s is no longer known"
                                 .formatted(request.position(), request.tabletId())));
         PartitionState partition = buffered.orElseThrow().partition;
         PartitionState base = partitions.getBasePartition(partition);
-        return new RunViewRepair(
+        List<TabletVersionRanges> versions = source.baseVersions();
+        var scan = new RunViewRepair(
                 new ViewRepair(partition.getTable().getId(), partition.getKey(), partition.getId(), 0, 0, 0, versions),
                 base.getTable().getDescriptor(),
                 partition.toDescriptor(),
@@ -183,6 +182,10 @@ public final class ViewGenerations implements ViewMaintenance {
                 request.timeout(),
                 base.getBucketSets().isEmpty() ? null : base.toDescriptor(),
                 /* isBulk= */ false);
+        return new DescribeViewCommit.Response(
+                scan,
+                source.transactionId(),
+                List.copyOf(ViewPartitions.getCoverage(partition).spreadHashes().subList(0, source.spreadCount())));
     }
 
     Collection<Buffered> getBufferedPartitions() {

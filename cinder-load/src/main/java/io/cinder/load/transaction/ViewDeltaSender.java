@@ -3,6 +3,7 @@ package io.cinder.load.transaction;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.cinder.core.id.NodeId;
+import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
@@ -14,6 +15,7 @@ import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.protocol.metadata.ViewCoverage;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.TableWrite;
@@ -22,12 +24,14 @@ import io.cinder.protocol.transaction.ViewDeltas;
 import io.cinder.protocol.view.SendViewDeltas;
 import io.cinder.storage.segment.EncodedSegment;
 import io.cinder.storage.view.DeltaEncoder;
+import io.cinder.storage.view.KeySpreading;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
@@ -55,6 +59,9 @@ final class ViewDeltaSender {
         /// By partition key, then by bucket.
         final Map<Long, ListMultimap<Integer, ByteBuffer>> deltas = new TreeMap<>();
 
+        /// By partition key. The first choice is final, and empty if it spreads nothing.
+        final Map<Long, Optional<Spread>> spreads = new HashMap<>();
+
         final List<ViewDeltas.Partition> sentPartitions = new ArrayList<>();
         long sourceRowCount;
 
@@ -68,6 +75,8 @@ final class ViewDeltaSender {
                     _ -> MultimapBuilder.treeKeys().arrayListValues().build());
         }
     }
+
+    private record Spread(PartitionId partitionId, KeySpreading routing) {}
 
     /// @param bufferCount of those of the tablet's bucket
     private record Sent(int partCount, int bufferCount) {}
@@ -185,10 +194,32 @@ final class ViewDeltaSender {
         view.sourceRowCount += delta.sourceRowCount();
         long sizeBytes = 0;
         for (EncodedSegment rows : delta.segments()) {
-            view.getBuckets(rows.partitionKey()).put(rows.bucketIndex(), rows.bytes());
+            ListMultimap<Integer, ByteBuffer> buckets = view.getBuckets(rows.partitionKey());
+            view.spreads
+                    .computeIfAbsent(rows.partitionKey(), key -> findSpread(delta.viewId(), key))
+                    .ifPresentOrElse(
+                            spread -> spread.routing()
+                                    .routeDelta(
+                                            rows.bytes(),
+                                            rows.bucketIndex(),
+                                            (part, bucket) -> buckets.put(bucket, part)),
+                            () -> buckets.put(rows.bucketIndex(), rows.bytes()));
             sizeBytes += rows.bytes().remaining();
         }
         return sizeBytes;
+    }
+
+    private Optional<Spread> findSpread(TableId viewId, long partitionKey) {
+        return context.node()
+                .metadata()
+                .findCachedTable(viewId)
+                .map(view -> view.partitions().get(partitionKey))
+                .map(PartitionSnapshot::descriptor)
+                .flatMap(partition -> Optional.ofNullable(partition.viewCoverage())
+                        .map(ViewCoverage::spreadHashes)
+                        .filter(hashes -> !hashes.isEmpty())
+                        .map(hashes -> new Spread(
+                                partition.id(), new KeySpreading(hashes, partition.bucketCount(), transactionId))));
     }
 
     private void reserveMemory(long sizeBytes) {
@@ -238,7 +269,12 @@ final class ViewDeltaSender {
             ListMultimap<NodeId, SendViewDeltas.Delta> deltasByNode) {
         view.deltas.forEach((key, buffersByBucket) -> {
             PartitionSnapshot partition = table.partitions().get(key);
-            if (partition == null) {
+            Spread spread = view.spreads.getOrDefault(key, Optional.empty()).orElse(null);
+            // The queries of a rebuilt partition would not look for the spread rows.
+            if (partition == null
+                    || (spread != null
+                            && !spread.partitionId()
+                                    .equals(partition.descriptor().id()))) {
                 return;
             }
             var buckets = new BitSet();
@@ -249,8 +285,10 @@ final class ViewDeltaSender {
                 tablet.listDeltaReceiverIds().forEach(nodeId -> deltasByNode.put(nodeId, part));
             }
             if (isLast) {
-                view.sentPartitions.add(
-                        new ViewDeltas.Partition(partition.descriptor().id(), buckets));
+                view.sentPartitions.add(new ViewDeltas.Partition(
+                        partition.descriptor().id(),
+                        buckets,
+                        spread == null ? 0 : spread.routing().hashes().size()));
             }
         });
     }

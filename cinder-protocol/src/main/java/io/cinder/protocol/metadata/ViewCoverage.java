@@ -1,5 +1,6 @@
 package io.cinder.protocol.metadata;
 
+import com.google.common.collect.ImmutableList;
 import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TabletId;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.TreeMap;
 /// @param hasNegativeRows whether a repair has subtracted rows, so that a group can have the count 0
 /// @param flushedPosition no delta through this position is buffered any more
 /// @param hasBufferedDeltas whether any later one is
+/// @param spreadHashes of the values of the hash columns whose rows are in several tablets; they are only appended
 public record ViewCoverage(
         PartitionId basePartitionId,
         List<TabletVersionRanges> gaps,
@@ -30,16 +32,31 @@ public record ViewCoverage(
         long repairCount,
         boolean hasNegativeRows,
         long flushedPosition,
-        boolean hasBufferedDeltas) {
+        boolean hasBufferedDeltas,
+        List<Long> spreadHashes) {
 
     /// Returns the coverage of an empty view partition, without gaps.
     public static ViewCoverage createEmpty(PartitionId basePartitionId, long removalNumber) {
-        return new ViewCoverage(basePartitionId, List.of(), removalNumber, removalNumber, 0, false, 0, false);
+        return new ViewCoverage(
+                basePartitionId, List.of(), removalNumber, removalNumber, 0, false, 0, false, List.of());
     }
 
     /// @param basePosition the position of the base partition at the log index of this coverage
     public ViewSnapshot createSnapshot(long basePosition) {
         return new ViewSnapshot(repairCount, flushedPosition, hasBufferedDeltas ? basePosition : flushedPosition);
+    }
+
+    public ViewCoverage addSpreadHash(long hash) {
+        return new ViewCoverage(
+                basePartitionId,
+                gaps,
+                appliedRemovalNumber,
+                lastRemovalNumber,
+                repairCount,
+                hasNegativeRows,
+                flushedPosition,
+                hasBufferedDeltas,
+                ImmutableList.<Long>builder().addAll(spreadHashes).add(hash).build());
     }
 
     public ViewCoverage withBuffer(long newFlushedPosition, boolean hasDeltas) {
@@ -51,7 +68,8 @@ public record ViewCoverage(
                 repairCount,
                 hasNegativeRows,
                 newFlushedPosition,
-                hasDeltas);
+                hasDeltas,
+                spreadHashes);
     }
 
     /// Returns the coverage after the buffered deltas of `versions` have been lost.
@@ -105,7 +123,8 @@ public record ViewCoverage(
                 repairCount,
                 hasNegativeRows,
                 flushedPosition,
-                hasBufferedDeltas);
+                hasBufferedDeltas,
+                spreadHashes);
     }
 
     /// Returns the coverage after a repair has subtracted the rows of the removals through `removalNumber`.
@@ -118,7 +137,8 @@ public record ViewCoverage(
                 repairCount + 1,
                 hasNegativeRows || subtractsRows,
                 flushedPosition,
-                hasBufferedDeltas);
+                hasBufferedDeltas,
+                spreadHashes);
     }
 
     private ViewCoverage withGaps(SortedMap<TabletId, TabletVersionRanges> gapsByTablet, long newRepairCount) {
@@ -130,6 +150,7 @@ public record ViewCoverage(
                 newRepairCount,
                 hasNegativeRows,
                 flushedPosition,
-                hasBufferedDeltas);
+                hasBufferedDeltas,
+                spreadHashes);
     }
 }

@@ -2,13 +2,18 @@ package io.cinder.protocol.view;
 
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.coordinator.LinearizableRead;
 import java.time.Duration;
+import java.util.List;
 
 /// Asks which base rows a recent commit with deltas has added, for a replica that must compute its delta again. It
 /// fails with `VERSION_NOT_AVAILABLE` if the leader no longer knows.
-///
-/// The response describes the scan of those rows, without any removal. It is never run as a repair.
+
 @TypeId(1560)
 public record DescribeViewCommit(TabletId tabletId, long position, Duration timeout)
-        implements LinearizableRead<RunViewRepair> {}
+        implements LinearizableRead<DescribeViewCommit.Response> {
+    /// @param scan describes the scan of those rows, without any removal; it is never run as a repair
+    /// @param spreadHashes those that the loader has spread
+    public record Response(RunViewRepair scan, TransactionId transactionId, List<Long> spreadHashes) {}
+}

@@ -1,6 +1,9 @@
 package io.cinder.query.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
@@ -18,6 +21,7 @@ import io.cinder.query.plan.HashKeys;
 import io.cinder.query.plan.PartitionKeys;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.storage.segment.BucketFunction;
+import io.cinder.storage.view.KeySpreading;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -132,8 +136,13 @@ public final class TabletSelector {
 
     /// A tablet without any version can have buffered deltas, which only some of its replicas have.
     private void addViewPartition(PartitionSnapshot partition, ViewSnapshot view) {
-        BitSet buckets = bucketsByCount.computeIfAbsent(
-                partition.descriptor().bucketCount(), count -> selectBuckets(count, BucketFunction::scaleHash));
+        int bucketCount = partition.descriptor().bucketCount();
+        BitSet buckets = selectBuckets(bucketCount, BucketFunction::scaleHash);
+        for (long hash : requireNonNull(partition.descriptor().viewCoverage()).spreadHashes()) {
+            if (hashes != null && Longs.contains(hashes, hash)) {
+                KeySpreading.streamBuckets(hash, bucketCount).forEach(buckets::set);
+            }
+        }
         for (int bucket = buckets.nextSetBit(0); bucket >= 0; bucket = buckets.nextSetBit(bucket + 1)) {
             long version = partition.tabletVersions()[bucket];
             TabletDescriptor tablet = partition.descriptor().tablets().get(bucket);

@@ -9,10 +9,12 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.view.DescribeViewCommit;
+import io.cinder.protocol.view.RunViewRepair;
 import io.cinder.query.view.BackgroundScanner;
 import io.cinder.query.view.RepairScans;
 import io.cinder.storage.view.DeltaEncoder;
 import io.cinder.storage.view.DeltaRecovery;
+import io.cinder.storage.view.KeySpreading;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,18 +29,25 @@ public record ViewDeltaScanner(NodeContext node, BackgroundScanner scanner) impl
     public CompletableFuture<ByteBuffer> computeDelta(TabletId tabletId, long position, Duration timeout) {
         return node.coordinator()
                 .call(new DescribeViewCommit(tabletId, position, timeout), timeout)
-                .thenCompose(request -> {
+                .thenCompose(commit -> {
+                    RunViewRepair request = commit.scan();
                     var scans = new RepairScans(request);
                     TableSchema schema = scans.describeViewTable().getSchema();
                     int bucket = Lists.transform(request.partition().tablets(), TabletDescriptor::id)
                             .indexOf(tabletId);
+                    var spreading =
+                            new KeySpreading(commit.spreadHashes(), schema.bucketCount(), commit.transactionId());
                     var encoder = new DeltaEncoder();
                     List<ByteBuffer> parts = new ArrayList<>();
                     Function<List<ByteBuffer>, CompletableFuture<Boolean>> addBatches = batches -> submitTask(() -> {
                         for (ByteBuffer batch : batches) {
-                            encoder.encodeBatch(schema, BatchCodec.decodeBatch(batch, schema.getColumnTypes())).stream()
-                                    .filter(delta -> delta.bucketIndex() == bucket)
-                                    .forEach(delta -> parts.add(delta.bytes()));
+                            encoder.encodeBatch(schema, BatchCodec.decodeBatch(batch, schema.getColumnTypes()))
+                                    .forEach(delta ->
+                                            spreading.routeDelta(delta.bytes(), delta.bucketIndex(), (part, target) -> {
+                                                if (target == bucket) {
+                                                    parts.add(part);
+                                                }
+                                            }));
                         }
                         return true;
                     });

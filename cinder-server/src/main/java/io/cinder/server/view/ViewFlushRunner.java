@@ -230,9 +230,16 @@ public final class ViewFlushRunner {
         int maxRowCount =
                 MEMORY_BYTES / BYTES_PER_VALUE / buffer.getSchema().columns().size();
         Iterator<ColumnBatch> batches = buffer.readRows(null, maxRowCount, _ -> {});
+        int bucket = Lists.transform(request.run().partition().tablets(), TabletDescriptor::id)
+                .indexOf(request.tabletId());
         var encoder = new BatchEncoder();
-        Callable<List<EncodedSegment>> encodeNext =
-                () -> batches.hasNext() ? encoder.encodeBatch(buffer.getSchema(), batches.next()) : List.of();
+        Callable<List<EncodedSegment>> encodeNext = () -> batches.hasNext()
+                // The rows of spread values stay in this tablet, although their hashes are those of others.
+                ? encoder.encodeBatch(buffer.getSchema(), batches.next()).stream()
+                        .map(segment ->
+                                new EncodedSegment(segment.partitionKey(), bucket, segment.rowCount(), segment.bytes()))
+                        .toList()
+                : List.of();
         var granted = new CompletableFuture<Empty>();
         Cancellable reservation =
                 loader.pipelines().reserveMemory(MEMORY_BYTES, () -> granted.complete(Empty.INSTANCE));

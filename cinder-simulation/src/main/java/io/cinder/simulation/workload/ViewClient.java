@@ -9,6 +9,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.schema.DataType;
 import io.cinder.protocol.ddl.DdlCommand;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.ClusterSnapshot;
@@ -20,6 +21,7 @@ import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.view.CloseViewGeneration;
 import io.cinder.protocol.view.CreateMaterializedView;
 import io.cinder.protocol.view.DropMaterializedView;
+import io.cinder.protocol.view.SpreadViewKey;
 import io.cinder.query.PlannedQuery;
 import io.cinder.query.plan.Aggregation;
 import io.cinder.query.plan.PlanNode;
@@ -30,6 +32,7 @@ import io.cinder.server.NodeServices;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.ExpressionBinder;
+import io.cinder.storage.segment.BucketFunction;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -100,7 +103,7 @@ final class ViewClient {
         });
     }
 
-    /// A scenario is shorter than the age at which the leader would flush.
+    /// A scenario is too short and too slow for a flush or a spread key to be due.
     CompletableFuture<?> flushRandomPartition() {
         return listTables()
                 .thenCompose(tables -> cluster.callLeader(new ReadSnapshot(
@@ -118,10 +121,14 @@ final class ViewClient {
                                     .getFirst()
                                     .id())
                             .toList();
-                    return tabletIds.isEmpty()
-                            ? CompletableFuture.completedFuture(Empty.INSTANCE)
-                            : cluster.callLeader(
-                                    new CloseViewGeneration(cluster.drawElement(tabletIds), Long.MAX_VALUE));
+                    if (tabletIds.isEmpty()) {
+                        return CompletableFuture.completedFuture(Empty.INSTANCE);
+                    }
+                    TabletId tabletId = cluster.drawElement(tabletIds);
+                    long hash =
+                            BucketFunction.computeHash(List.of(DataType.BIGINT), List.of(random.nextLong(GROUP_COUNT)));
+                    return cluster.callLeader(new SpreadViewKey(tabletId, hash))
+                            .thenCompose(_ -> cluster.callLeader(new CloseViewGeneration(tabletId, Long.MAX_VALUE)));
                 });
     }
 

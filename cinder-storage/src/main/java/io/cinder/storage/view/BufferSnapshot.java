@@ -220,9 +220,8 @@ public final class BufferSnapshot {
             if (later.size() > MAX_COMBINED_GENERATION_COUNT) {
                 return Optional.empty();
             }
-            if (layout.schema.hashColumnIds().isEmpty()) {
-                later.forEach(generation -> generation.applyDeltas(snapshot.position()));
-            }
+            // The reads below are nested, so all but the first run under the lock.
+            later.forEach(generation -> generation.limitBacklog(snapshot.position()));
             return readGenerations(summary, later, new ArrayList<>())
                     .map(groups -> new SliceDecoder(layout, groups.iterator(), MAX_RESULT_ROW_COUNT));
         }

@@ -137,8 +137,8 @@ final class DeltaStore {
                         new SendViewDeltas.Delta(tabletId, transactionId, 0, /* isLast= */ true, rows.duplicate()));
     }
 
-    /// Appends a complete pending delta to `generation`.
-    void commitDelta(TabletId tabletId, ReadViewCommits.Commit commit, Generation generation) {
+    /// Appends a complete pending delta to `generation`, and returns it.
+    ByteBuffer commitDelta(TabletId tabletId, ReadViewCommits.Commit commit, Generation generation) {
         var key = new Key(tabletId, commit.transactionId());
         Pending parts = requireNonNull(pending.remove(key));
         pendingCounts.remove(tabletId);
@@ -150,6 +150,7 @@ final class DeltaStore {
         generation.appendDelta(commit.position(), rows);
         committed.put(key, new Committed(rows, scheduler.getNanoTime(), generation, commit.position()));
         committedBytes += getSizeBytes(rows);
+        return rows;
     }
 
     /// Does nothing unless the delta is pending.

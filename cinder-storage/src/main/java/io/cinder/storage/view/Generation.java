@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /// To read another position, a worker adds or subtracts the deltas in between, only in the slices that it needs, and
 /// then undoes that. So a query does not wait for the rows of other slices.
 final class Generation {
+    /// A search of this size takes about as long as the rest of a ranking.
+    private static final int MAX_SEARCHED_BACKLOG_BYTES = 2 << 20;
+
     /// The position after which its commits start.
     final long start;
 
@@ -78,6 +82,20 @@ final class Generation {
         while (!isInvalid && inspectSlices(_ -> applyNextDelta(position))) {}
     }
 
+    /// Applies the deltas through `position` unless they are few. Searching a long backlog in each read would cost
+    /// more than applying it once, and leave no time for that.
+    void limitBacklog(long position) {
+        long backlogBytes = 0;
+        for (ByteBuffer delta :
+                position > appliedPosition ? listDeltasTo(position).values() : List.<ByteBuffer>of()) {
+            backlogBytes += delta.remaining();
+            if (backlogBytes > MAX_SEARCHED_BACKLOG_BYTES) {
+                applyDeltas(position);
+                return;
+            }
+        }
+    }
+
     /// Calls `reader` under the lock, with the totals at any position.
     <T extends @Nullable Object> T inspectSlices(Function<SliceMap, T> reader) {
         lock.lock();
@@ -93,12 +111,18 @@ final class Generation {
     ///
     /// Throws `VERSION_NOT_AVAILABLE` if a later delta is forgotten.
     <T extends @Nullable Object> T readSlices(long position, LongPredicate filter, Function<SliceMap, T> reader) {
+        Map<Long, List<ByteBuffer>> runsByPosition = new HashMap<>();
+        Function<Map.Entry<Long, ByteBuffer>, List<ByteBuffer>> selectRuns = delta ->
+                runsByPosition.computeIfAbsent(delta.getKey(), _ -> SliceMap.selectRuns(delta.getValue(), filter));
+        limitBacklog(position);
+        // Most of the search needs no lock.
+        for (Map.Entry<Long, ByteBuffer> delta : listDeltasTo(position).entrySet()) {
+            var _ = selectRuns.apply(delta);
+        }
         return inspectSlices(_ -> {
             int sign = position < appliedPosition ? -1 : 1;
             List<ByteBuffer> deltas = new ArrayList<>();
-            deltasByPosition
-                    .subMap(Math.min(position, appliedPosition), false, Math.max(position, appliedPosition), true)
-                    .forEach((_, delta) -> deltas.addAll(SliceMap.selectRuns(delta, filter)));
+            listDeltasTo(position).entrySet().forEach(delta -> deltas.addAll(selectRuns.apply(delta)));
             checkReadable(position);
             deltas.forEach(delta -> addDelta(delta, sign));
             checkReadable(Long.MAX_VALUE);
@@ -108,6 +132,12 @@ final class Generation {
                 deltas.forEach(delta -> addDelta(delta, -sign));
             }
         });
+    }
+
+    /// Returns those between the applied position and `position`, in either direction.
+    private Map<Long, ByteBuffer> listDeltasTo(long position) {
+        long applied = appliedPosition;
+        return deltasByPosition.subMap(Math.min(position, applied), false, Math.max(position, applied), true);
     }
 
     private boolean applyNextDelta(long maxPosition) {

@@ -1,12 +1,11 @@
 package io.cinder.storage.view;
 
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
-
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.cinder.core.batch.Words;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,7 +33,7 @@ final class SliceMap {
             MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
     private final long[] block;
     private final int rowStride;
- private final long maxSizeBytes;
+    private final long maxSizeBytes;
     private Slice[] slices = new Slice[2];
     private int sliceCount;
 
@@ -50,7 +49,7 @@ final class SliceMap {
     /// @param maxSizeBytes beyond it, [#addDelta] throws `LIMIT_EXCEEDED`: totals can take 20 times the size of a
     ///     delta
     SliceMap(DeltaLayout layout, long maxSizeBytes) {
- this.maxSizeBytes = maxSizeBytes;
+        this.maxSizeBytes = maxSizeBytes;
         this.layout = layout;
         rowStride = WORDS + layout.wordCount;
         block = new long[rowStride * BLOCK_ROW_COUNT];
@@ -89,6 +88,10 @@ final class SliceMap {
             offset += runBytes;
         }
         return runs;
+    }
+
+    static long readHash(ByteBuffer run) {
+        return Words.readWord(run.array(), run.arrayOffset() + run.position());
     }
 
     /// Adds the rows of a delta. After an exception, the map is invalid.
@@ -196,10 +199,11 @@ final class SliceMap {
         }
         if (magnitudes < 0 || magnitudes >= DeltaLayout.MAX_WORD) {
             throw DeltaLayout.createOverflow();
- }
- if (sizeBytes > maxSizeBytes) {
- throw new CinderException(ErrorCode.LIMIT_EXCEEDED, "The totals of a materialized view exceed maxSizeBytes=" + maxSizeBytes);
- }
+        }
+        if (sizeBytes > maxSizeBytes) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED, "The totals of a materialized view exceed maxSizeBytes=" + maxSizeBytes);
+        }
     }
 
     private void fetchSlots(int end) {

@@ -32,11 +32,12 @@ final class TabletBuffer {
 
     final TabletId tabletId;
     final DeltaLayout layout;
+    final HotKeyDetector hotKeys;
 
     private final Scheduler scheduler;
     private final DeltaStore deltas;
     private final SummaryCache summaries;
- private final long maxGenerationBytes;
+    private final long maxGenerationBytes;
     private final Lock totalsLock = new ReentrantLock(/* fair= */ true);
     private final List<Generation> generations = new ArrayList<>();
 
@@ -50,11 +51,17 @@ final class TabletBuffer {
     private long flushedPosition;
 
     TabletBuffer(
-            TabletId tabletId, TableSchema schema, Scheduler scheduler, DeltaStore deltas, SummaryCache summaries, long maxGenerationBytes) {
- this.maxGenerationBytes = maxGenerationBytes;
- this.tabletId = tabletId;
+            TabletId tabletId,
+            TableSchema schema,
+            Scheduler scheduler,
+            DeltaStore deltas,
+            SummaryCache summaries,
+            long maxGenerationBytes) {
+        this.maxGenerationBytes = maxGenerationBytes;
+        this.tabletId = tabletId;
         this.layout = new DeltaLayout(schema);
         this.scheduler = scheduler;
+        hotKeys = new HotKeyDetector(scheduler.getNanoTime());
         this.deltas = deltas;
         this.summaries = summaries;
     }
@@ -154,7 +161,7 @@ final class TabletBuffer {
                 if (generations.isEmpty() || generations.getLast().start != commit.generationStart()) {
                     generations.add(new Generation(layout, commit.generationStart(), totalsLock, maxGenerationBytes));
                 }
-                deltas.commitDelta(tabletId, commit, generations.getLast());
+                hotKeys.recordDelta(deltas.commitDelta(tabletId, commit, generations.getLast()));
             } else {
                 break;
             }

@@ -11,11 +11,13 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.metadata.ViewSnapshot;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.view.CloseViewGeneration;
 import io.cinder.protocol.view.SendViewDeltas;
+import io.cinder.protocol.view.SpreadViewKey;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
@@ -66,7 +68,7 @@ public final class ViewBuffers {
     private boolean isWorking;
     private boolean isTicking;
     private long tickCount;
- private long nextMemoryFlushTick;
+    private long nextMemoryFlushTick;
 
     public ViewBuffers(
             NodeContext context, Function<TabletId, Optional<Assignment>> findAssignment, PrometheusRegistry registry) {
@@ -138,8 +140,8 @@ public final class ViewBuffers {
                 tabletId,
                 _ -> findAssignment
                         .apply(tabletId)
-                        .map(assignment ->
-                                new TabletBuffer(tabletId, assignment.schema(), scheduler, deltas, summaries, pool.getLimitBytes()))
+                        .map(assignment -> new TabletBuffer(
+                                tabletId, assignment.schema(), scheduler, deltas, summaries, pool.getLimitBytes()))
                         .orElse(null));
     }
 
@@ -183,14 +185,17 @@ public final class ViewBuffers {
             }
             if (isSlowTick) {
                 buffer.findHole().ifPresent(position -> requestFlush(buffer, position));
+                buffer.hotKeys
+                        .takeHotHashes(scheduler.getNanoTime())
+                        .forEach(hash -> sendCommand(new SpreadViewKey(buffer.tabletId, hash)));
             }
         }
         deltas.expireDeltas(SNAPSHOT_RETENTION);
         limitMemory();
         if (tickCount >= nextMemoryFlushTick) {
- flushLargestGeneration();
- }
- if (isSlowTick) {
+            flushLargestGeneration();
+        }
+        if (isSlowTick) {
             buffers.values().removeIf(buffer -> buffer.isIdle() && !polled.contains(buffer));
         }
         poller.pollCommits(polled);
@@ -216,13 +221,13 @@ public final class ViewBuffers {
         }
     }
 
-    /// The next slow tick repeats a request that has had no effect.
     private void requestFlush(TabletBuffer buffer, long position) {
-        Futures.addCallback(
-                context.coordinator().call(new CloseViewGeneration(buffer.tabletId, position), REQUEST_TIMEOUT),
-                scheduler,
-                _ -> {},
-                _ -> {});
+        sendCommand(new CloseViewGeneration(buffer.tabletId, position));
+    }
+
+    /// The next slow tick repeats a command that has had no effect.
+    private void sendCommand(Command<Empty> command) {
+        Futures.addCallback(context.coordinator().call(command, REQUEST_TIMEOUT), scheduler, _ -> {}, _ -> {});
     }
 
     /// Leaves room for the next generation, which grows during the flush.
@@ -233,7 +238,7 @@ public final class ViewBuffers {
                 .sum();
         if (buffers.values().stream().mapToLong(getUnflushedBytes).sum() > pool.getLimitBytes() / 3) {
             nextMemoryFlushTick = tickCount + SLOW_TICK_COUNT;
- TabletBuffer largest = Collections.max(buffers.values(), Comparator.comparingLong(getUnflushedBytes));
+            TabletBuffer largest = Collections.max(buffers.values(), Comparator.comparingLong(getUnflushedBytes));
             largest.getGenerations().stream()
                     .filter(generation -> !largest.isFlushed(generation))
                     .findFirst()

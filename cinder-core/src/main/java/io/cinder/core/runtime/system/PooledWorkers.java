@@ -212,8 +212,8 @@ public final class PooledWorkers implements Workers, AutoCloseable {
         String namePrefix = workClass.name().toLowerCase(Locale.ROOT) + "-";
         ThreadFactory threads = Thread.ofPlatform().daemon().name(namePrefix, 1).factory();
         int niceIncrement = switch (workClass) {
-            case LOG_IO, LOAD, DISK_LOAD -> 0;
-            case QUERY, VIEW, BACKGROUND, COPY, KEY_INDEX, BULK_IO -> ThreadPriority.QUERY_NICE_INCREMENT;
+            case LOG_IO, LOAD, DISK_LOAD, VIEW -> 0;
+            case QUERY, BACKGROUND, COPY, KEY_INDEX, BULK_IO -> ThreadPriority.QUERY_NICE_INCREMENT;
             case BACKLOG, DISK_BACKLOG, BULK -> BULK_NICE_INCREMENT;
         };
         if (niceIncrement == 0) {
