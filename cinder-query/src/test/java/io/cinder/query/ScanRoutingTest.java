@@ -3,8 +3,12 @@ package io.cinder.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.testkit.SimulatedProcess;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +34,35 @@ class ScanRoutingTest {
         runTotalsQueries(cluster, 10);
         assertThat(cluster.countScanRequests("shadow")).isEqualTo(13);
         assertThat(cluster.tables.getOpenSnapshotCount()).isZero();
+    }
+
+    /// The user in a request names the queue and the backlog of its scan.
+    @Test
+    void queuesScanOfOneTabletApartFromWideScanOfSameText() {
+        SimulatedQueryCluster cluster = createCluster();
+        Set<Boolean> isNarrow = new HashSet<>();
+        cluster.simulation.getNetwork().setFrameFilter(frame -> {
+            String text = StandardCharsets.ISO_8859_1
+                    .decode(ByteBuffer.wrap(frame.bytes()))
+                    .toString();
+            if (text.contains("root")) {
+                isNarrow.add(text.contains("root (narrow)"));
+            }
+            return true;
+        });
+
+        for (int round = 0; round < 3; round++) {
+            isNarrow.clear();
+            for (int id = 0; id < 10; id++) {
+                assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE id IN (%d)".formatted(id)))
+                        .containsExactly("1");
+            }
+            assertThat(isNarrow).containsExactly(true);
+            isNarrow.clear();
+            assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE id IN (1, 2, 3, 4, 5, 6)"))
+                    .containsExactly("6");
+            assertThat(isNarrow).containsExactly(false);
+        }
     }
 
     private static void runTotalsQueries(SimulatedQueryCluster cluster, int queryCount) {

@@ -2,7 +2,9 @@ package io.cinder.query.engine;
 
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.PartitionId;
+import io.cinder.core.id.TableId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Environment;
@@ -406,13 +408,14 @@ public final class DistributedQueryEngine implements QueryEngine {
                 createBinder(session),
                 session.values().readsMaterializedViews());
         PlanNode root = planner.createPlan(/* broadcastsGroups= */ true);
+        if (mode != ParsedQuery.Mode.EXPLAIN) {
+            admitPlan(planner.listTargets(root), planner.getViews().listUsedViewIds(), resources, ticket);
+        }
         if (ticket.isShort() && parameters.isEmpty() && QueryTemplate.supportsSession(session)) {
             planner.createTemplate(sql, root)
                     .ifPresent(template -> templates.addTemplate(ticket.getShape(), sql, session, template));
         }
-        if (mode != ParsedQuery.Mode.EXPLAIN) {
-            ticket.admitScans(planner.listTargets(root));
-        }
+
         var explainer =
                 new PlanExplainer(gather -> planner.selectTablets(gather).size(), planner.getViews()::listNotes);
         Function<Supplier<PlanNode>, RunningQuery.Plan> createPlan = getRoot -> (execution, context) -> {
@@ -438,6 +441,22 @@ public final class DistributedQueryEngine implements QueryEngine {
                 resources,
                 ticket,
                 arbiter);
+    }
+
+    private void admitPlan(
+            List<ScanTarget> targets, List<TableId> viewIds, QueryResources resources, OverloadControl.Ticket ticket) {
+        if (ticket.tryClassifyPlan(OverloadControl.isNarrow(targets, viewIds))) {
+            ticket.admitScans(targets);
+            return;
+        }
+        // When a view fails, thousands of such queries arrive. They must leave permits to those that are still narrow.
+        admission.releasePermit(resources);
+        ticket.readmit();
+        if (!resources.getDeadline().runBlocking(() -> admission.tryAcquireLongPermit(resources))) {
+            throw new CinderException(
+                    ErrorCode.OVERLOADED, "The node is busy with earlier queries that read whole tables; retry later");
+        }
+        ticket.admitScans(targets);
     }
 
     private OperatorFactory createOperatorFactory(

@@ -1,8 +1,10 @@
 package io.cinder.query.engine;
 
+import com.google.common.collect.Iterables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.node.NodeContext;
@@ -29,9 +31,19 @@ import org.jspecify.annotations.Nullable;
 /// A query whose shape has lately read most nodes is decided at once, without a plan or a snapshot. Any other is
 /// decided when its tablets are known. A shape that has been short also waits for the [ConcurrencyLimit]. A
 /// query that has never read a tablet is not refused.
+///
+/// A *narrow* query reads one tablet, or only materialized views. Those of a user have their own estimates, limit and
+/// share of the scan threads, so the overload of its other queries refuses none of them. A shape that has been narrow
+/// starts as that, and is admitted again if its plan is not.
 final class OverloadControl {
+    private static final String NARROW_FLOW_SUFFIX = " (narrow)";
+
+    /// A shape whose plans have all been wide for this long no longer starts as a narrow one.
+    private static final long NARROW_MEMORY_MICROS = TimeUnit.MINUTES.toMicros(1);
+
     private final ScanAdmission admission;
-    private final ConcurrencyLimit concurrency;
+    private final ConcurrencyLimit narrowLimit;
+    private final ConcurrencyLimit otherLimit;
     private final MetadataClient metadata;
     private final InstantSource wallClock;
     private final QueryHistory history = new QueryHistory();
@@ -40,7 +52,9 @@ final class OverloadControl {
 
     OverloadControl(ScanAdmission admission, NodeContext node, PrometheusRegistry registry) {
         this.admission = admission;
-        concurrency = new ConcurrencyLimit(node.environment().workers().getParallelism(WorkClass.QUERY));
+        int threadCount = node.environment().workers().getParallelism(WorkClass.QUERY);
+        narrowLimit = new ConcurrencyLimit(threadCount);
+        otherLimit = new ConcurrencyLimit(threadCount);
         metadata = node.metadata();
         wallClock = node.environment().wallClock();
         Counter decisions = Counter.builder()
@@ -54,27 +68,28 @@ final class OverloadControl {
     }
 
     int getWaitingCount() {
-        return concurrency.getWaitingCount();
+        return narrowLimit.getWaitingCount() + otherLimit.getWaitingCount();
+    }
+
+    /// @param viewIds the materialized views that the plan reads
+    static boolean isNarrow(List<ScanTarget> targets, List<TableId> viewIds) {
+        return targets.size() <= 1 || Iterables.all(targets, target -> viewIds.contains(target.tableId()));
     }
 
     /// Blocks for under a second, and throws `OVERLOADED` if the query is refused by its shape.
     Ticket openTicket(QueryHistory.Shape shape, QueryDeadline deadline) {
-        var ticket = new Ticket(shape, history.getEstimate(shape), deadline);
-        ticket.awaitAdmission(ticket.requestShapeAdmission());
-        if (ticket.isShort()) {
-            ticket.waitForStart();
-        }
+        var ticket = new Ticket(shape, deadline);
+        ticket.admitShape();
         return ticket;
     }
 
     /// Returns null unless the query is short and may start at once. The caller then requests its admission.
     @Nullable
     Ticket tryOpenTicket(QueryHistory.Shape shape, QueryDeadline deadline) {
-        QueryHistory.Estimate estimate = history.getEstimate(shape);
-        if (!estimate.isShort() || !concurrency.tryStartAtOnce(shape.user())) {
+        var ticket = new Ticket(shape, deadline);
+        if (!ticket.isShort() || !ticket.concurrency.tryStartAtOnce(shape.user())) {
             return null;
         }
-        var ticket = new Ticket(shape, estimate, deadline);
         ticket.enterLimit();
         return ticket;
     }
@@ -82,9 +97,13 @@ final class OverloadControl {
     /// The admission of one query. One thread at a time.
     final class Ticket {
         private final QueryHistory.Shape shape;
-        private final QueryHistory.Estimate estimate;
-        private final ScanOwner owner;
+
         private final QueryDeadline deadline;
+        private final long startMicros;
+        private boolean isNarrow;
+        private QueryHistory.Estimate estimate;
+        private ScanOwner owner;
+        private ConcurrencyLimit concurrency;
         private List<List<NodeId>> tablets = List.of();
         private Duration admissionTime = Duration.ZERO;
 
@@ -98,16 +117,57 @@ final class OverloadControl {
         private boolean isCounted;
         private Duration startTime = Duration.ZERO;
 
-        private Ticket(QueryHistory.Shape shape, QueryHistory.Estimate estimate, QueryDeadline deadline) {
+        private Ticket(QueryHistory.Shape shape, QueryDeadline deadline) {
             this.shape = shape;
-            this.estimate = estimate;
             this.deadline = deadline;
             Instant now = wallClock.instant();
-            long startMicros =
+            startMicros =
                     TimeUnit.SECONDS.toMicros(now.getEpochSecond()) + TimeUnit.NANOSECONDS.toMicros(now.getNano());
-            owner = new ScanOwner(
-                    new ScanPriority(shape.user(), estimate.scan().expectedNanos(), startMicros),
-                    deadline.getCpuMeter());
+            estimate = history.getEstimate(shape, /* isNarrow= */ true);
+            QueryHistory.Estimate other = history.getEstimate(shape, /* isNarrow= */ false);
+            isNarrow = estimate.scan().expectedNanos() > 0
+                    && other.epochMicros() - estimate.epochMicros() < NARROW_MEMORY_MICROS;
+            estimate = isNarrow ? estimate : other;
+            concurrency = isNarrow ? narrowLimit : otherLimit;
+            owner = createOwner();
+        }
+
+        private ScanOwner createOwner() {
+            String flowName = isNarrow ? shape.user() + NARROW_FLOW_SUFFIX : shape.user();
+            return new ScanOwner(
+                    new ScanPriority(flowName, estimate.scan().expectedNanos(), startMicros), deadline.getCpuMeter());
+        }
+
+        private void admitShape() {
+            awaitAdmission(requestShapeAdmission());
+            if (isShort()) {
+                waitForStart();
+            }
+        }
+
+        /// Records the kind of the plan before its scans start. Returns false, and changes nothing, if it needs
+        /// [#readmit].
+        boolean tryClassifyPlan(boolean isPlanNarrow) {
+            if (isPlanNarrow && !isNarrow) {
+                changeKind();
+            }
+            return isPlanNarrow == isNarrow;
+        }
+
+        /// Admits a query that has started as a narrow one, as [#openTicket] admits the others.
+        void readmit() {
+            leaveLimit();
+            changeKind();
+            concurrency = otherLimit;
+            isAdmitted = false;
+            admitShape();
+            startTime = deadline.getElapsedTime();
+        }
+
+        private void changeKind() {
+            isNarrow = !isNarrow;
+            estimate = history.getEstimate(shape, isNarrow);
+            owner = createOwner();
         }
 
         QueryHistory.Shape getShape() {
@@ -179,12 +239,12 @@ final class OverloadControl {
             // Nodes report the time of complete scans only. Queries that always time out must still count as long.
             // A short one times out only in a fault or an overload, which must not lift its limits.
             OptionalLong scanNanos = owner.hasUnfinishedScan()
-                            && !history.getEstimate(shape).isShort()
+                            && !history.getEstimate(shape, isNarrow).isShort()
                     ? OptionalLong.of(
                             deadline.getElapsedTime().minus(admissionTime).toNanos())
                     : owner.findMeanScanNanos();
-            scanNanos.ifPresent(
-                    nanos -> history.recordQuery(shape, nanos, owner.getLocalNanos(), isWide() ? tablets : List.of()));
+            scanNanos.ifPresent(nanos -> history.recordQuery(
+                    shape, isNarrow, nanos, owner.getLocalNanos(), isWide() ? tablets : List.of(), startMicros));
         }
 
         private void waitForStart() {

@@ -2,6 +2,7 @@ package io.cinder.query.engine;
 
 import com.google.common.util.concurrent.Monitor;
 import io.cinder.query.memory.QueryMemoryPool;
+import io.cinder.query.scan.ScanConfig;
 import java.time.Duration;
 
 /// Makes queries wait while so many run that their fixed costs fill half of the memory that queries can get now, or
@@ -60,6 +61,16 @@ final class QueryAdmission {
         }
         monitor.leave();
         return isFirst;
+    }
+
+    /// Blocks for at most as long as a short query waits for its start.
+    boolean tryAcquireLongPermit(QueryResources query) {
+        if (!monitor.enterWhenUninterruptibly(hasCapacityForLongQuery, ScanConfig.MAX_SHORT_BACKLOG)) {
+            return false;
+        }
+        arbiter.addQuery(query);
+        monitor.leave();
+        return true;
     }
 
     void releasePermit(QueryResources query) {

@@ -40,8 +40,9 @@ final class QueryHistory {
     /// @param wideTablets the replicas of its tablets if they cover so many nodes that other literals change
     ///     little;
     ///     otherwise empty
-    record Estimate(Cost scan, Cost local, List<List<NodeId>> wideTablets) {
-        static final Estimate UNKNOWN = new Estimate(Cost.UNKNOWN, Cost.UNKNOWN, List.of());
+    /// @param epochMicros the start of the last such query
+    record Estimate(Cost scan, Cost local, List<List<NodeId>> wideTablets, long epochMicros) {
+        static final Estimate UNKNOWN = new Estimate(Cost.UNKNOWN, Cost.UNKNOWN, List.of(), 0);
 
         /// Returns whether such a query is slow only when it waits for others.
         boolean isShort() {
@@ -53,8 +54,11 @@ final class QueryHistory {
 
     record Shape(String user, @Nullable String database, long textHash) {}
 
+    /// The same text can read one tablet of a view, or the whole table.
+    private record Key(Shape shape, boolean isNarrow) {}
+
     /// An entry is replaced in place, which takes far less code than a write to the cache.
-    private final LoadingCache<Shape, AtomicReference<Estimate>> estimates = CacheBuilder.newBuilder()
+    private final LoadingCache<Key, AtomicReference<Estimate>> estimates = CacheBuilder.newBuilder()
             .maximumSize(MAX_SHAPE_COUNT)
             .build(CacheLoader.from(() -> new AtomicReference<>(Estimate.UNKNOWN)));
 
@@ -62,15 +66,21 @@ final class QueryHistory {
         return new Shape(session.user(), session.database(), QueryShapes.hashShape(sql));
     }
 
-    Estimate getEstimate(Shape shape) {
-        AtomicReference<Estimate> entry = estimates.getIfPresent(shape);
+    Estimate getEstimate(Shape shape, boolean isNarrow) {
+        AtomicReference<Estimate> entry = estimates.getIfPresent(new Key(shape, isNarrow));
         return entry == null ? Estimate.UNKNOWN : requireNonNull(entry.get());
     }
 
-    void recordQuery(Shape shape, long scanNanos, long localNanos, List<List<NodeId>> wideTablets) {
-        AtomicReference<Estimate> entry = estimates.getUnchecked(shape);
+    void recordQuery(
+            Shape shape,
+            boolean isNarrow,
+            long scanNanos,
+            long localNanos,
+            List<List<NodeId>> wideTablets,
+            long epochMicros) {
+        AtomicReference<Estimate> entry = estimates.getUnchecked(new Key(shape, isNarrow));
         Estimate earlier = requireNonNull(entry.get());
         entry.set(new Estimate(
-                earlier.scan().addSample(scanNanos), earlier.local().addSample(localNanos), wideTablets));
+                earlier.scan().addSample(scanNanos), earlier.local().addSample(localNanos), wideTablets, epochMicros));
     }
 }

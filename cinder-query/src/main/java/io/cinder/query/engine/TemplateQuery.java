@@ -82,7 +82,8 @@ final class TemplateQuery implements StartedQuery {
     private void selectTablets(ClusterSnapshot snapshot) {
         ticket.recordSnapshot();
         QueryTemplate.Instance instance = template.createInstance(conditions, snapshot, session);
-        if (instance == null) {
+        if (instance == null
+                || !ticket.tryClassifyPlan(OverloadControl.isNarrow(instance.targets(), template.listViewIds()))) {
             complete(false);
             return;
         }

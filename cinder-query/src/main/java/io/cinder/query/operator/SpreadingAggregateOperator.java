@@ -28,6 +28,9 @@ public final class SpreadingAggregateOperator implements Operator {
     /// Each partition repeats the scan of the keys, and 16 such scans cost about as much as aggregating them once.
     private static final int MAX_FIRST_PARTITION_COUNT = 16;
 
+    /// Each reserves a page on this node.
+    private static final int MAX_RUNNING_REDUCER_COUNT = 64;
+
     private static final int DIVISION_FACTOR = 4;
 
     /// A partition of this many has only a few groups with much state each.
@@ -138,14 +141,14 @@ public final class SpreadingAggregateOperator implements Operator {
     /// Returns the results of all partitions, of which each node computes at most one at a time.
     private final class Reducers implements Operator {
         private final AggregatePartitions divided;
-        private final int slotCount = Math.clamp(source.countReducers(), 1, MAX_FIRST_PARTITION_COUNT);
+        private final int slotCount = Math.clamp(source.countReducers(), 1, MAX_RUNNING_REDUCER_COUNT);
         private final Deque<Partition> waiting = new ArrayDeque<>();
         private final Queue<Reducer> running = new ArrayDeque<>();
         private boolean hasReadRows;
 
         Reducers(AggregatePartitions divided) {
             this.divided = divided;
-            int count = Math.max(DIVISION_FACTOR, slotCount);
+            int count = Math.clamp(slotCount, DIVISION_FACTOR, MAX_FIRST_PARTITION_COUNT);
             IntStream.range(0, count).forEach(index -> waiting.add(new Partition(index, count)));
             IntStream.range(0, slotCount).forEach(this::startNextPartition);
         }
