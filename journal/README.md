@@ -29,6 +29,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 - [Materialized views](materialized-views.md)
 - [Merges that combine rows](merge-rule.md)
+- [Storage of key tables](key-storage.md)
+- [Loads, deletes and column changes of key tables](key-table-loads.md)
 
 ## Queries and SQL
 

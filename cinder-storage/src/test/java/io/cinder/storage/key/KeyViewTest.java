@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,20 @@ class KeyViewTest {
         assertTrue(segments.stream().anyMatch(segment -> segment.getSegment().getRowGroupCount() > 1));
     }
 
+    /// A recovery of the coordinators discards version 2, and assigns it to another load.
+    @Test
+    void ignoresTheStampsOfAnEarlierEpoch() throws IOException {
+        TableSchema schema = createSchema(KeyShape.INTEGER, /* hasSequence= */ false);
+        addLoad(schema, KeyShape.INTEGER, List.of(new Change(1, null, 10, false)));
+        addLoad(schema, KeyShape.INTEGER, List.of(new Change(1, null, 20, false)));
+        mergeSegments(schema, _ -> true);
+        segments.replaceAll(
+                segment -> new KeySegment(new SegmentSelection(segment.getSegment(), VersionSet.of(1)), memory));
+        loads.removeLast();
+        addLoad(schema, KeyShape.INTEGER, List.of(new Change(2, null, 30, false)));
+        assertEquals(List.of(10L, 30L), readValues(new KeyView(segments, 2, TransactionSet.of(List.of()), EPOCH + 1)));
+    }
+
     @Test
     void dividesManyLoadsIntoKeyRanges() {
         var random = new SplittableRandom(1);
@@ -141,7 +156,7 @@ class KeyViewTest {
             int choice = loads.size() < 2 ? -1 : random.nextInt(12);
             switch (choice) {
                 case 0, 1, 2 -> runPass(random.nextInt(4) == 0 ? 1 : Integer.MAX_VALUE);
-                case 3, 4 -> mergeSegments(schema, random);
+                case 3, 4 -> mergeSegments(schema, _ -> random.nextInt(4) > 0);
                 case 5 -> revertedIds.add(new TransactionId(1 + random.nextInt(loads.size())));
                 default -> {
                     List<Change> changes =
@@ -236,10 +251,10 @@ class KeyViewTest {
         }
     }
 
-    private void mergeSegments(TableSchema schema, SplittableRandom random) throws IOException {
+    private void mergeSegments(TableSchema schema, Predicate<KeySegment> isInput) throws IOException {
         KeyView view = createView(loads.size(), revertedIds);
         List<KeySegment> inputs = segments.stream()
-                .filter(segment -> !view.isHistory(segment) && random.nextInt(4) > 0)
+                .filter(segment -> !view.isHistory(segment) && isInput.test(segment))
                 .toList();
         List<SegmentSelection> winners = new ArrayList<>();
         List<SegmentSelection> losers = new ArrayList<>();
