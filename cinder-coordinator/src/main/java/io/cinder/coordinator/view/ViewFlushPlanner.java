@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,19 +36,22 @@ public final class ViewFlushPlanner implements LeaderTask {
     private static final Duration MAX_GENERATION_AGE = Duration.ofMinutes(1);
 
     /// The timeout doubles with each expiry, up to [#MAX_TIMEOUT_DOUBLINGS] times.
-    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(40);
 
-    private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+    private static final int MAX_TIMEOUT_DOUBLINGS = 3;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     /// A flush has a request to each replica of its partition.
     private static final int MAX_RUNNING_COUNT = 16;
 
+    /// @param participants the runner and the live replicas, when the attempt started
+    private record Attempt(List<NodeRecord> participants) {}
+
     private final Environment environment;
     private final Rpc rpc;
     private final NodeRegistry nodes;
     private final ViewGenerations generations;
-    private final Map<PartitionId, NodeRecord> runners = new TreeMap<>();
+    private final Map<PartitionId, Attempt> attempts = new TreeMap<>();
     private final Multiset<PartitionId> timeoutCounts = HashMultiset.create();
     private final List<Command<?>> commands = new ArrayList<>();
 
@@ -60,16 +64,17 @@ public final class ViewFlushPlanner implements LeaderTask {
 
     @Override
     public List<Command<?>> planCommands(long logTimeMillis) {
-        // A node that has died or restarted will not respond.
-        runners.values()
-                .removeIf(node ->
-                        node.changeIndex() != nodes.getNode(node.getId()).changeIndex());
+        // A node that has died or restarted will not respond, and the memory of all others fills until the timeout.
+        attempts.values()
+                .removeIf(attempt -> attempt.participants().stream()
+                        .anyMatch(node -> node.changeIndex()
+                                != nodes.getNode(node.getId()).changeIndex()));
         for (ViewGenerations.Buffered buffered : generations.getBufferedPartitions()) {
             ViewGenerations.Stored stored = buffered.stored;
             if (stored.closed() != null) {
                 if (commands.isEmpty()
-                        && runners.size() < MAX_RUNNING_COUNT
-                        && !runners.containsKey(buffered.partition.getId())) {
+                        && attempts.size() < MAX_RUNNING_COUNT
+                        && !attempts.containsKey(buffered.partition.getId())) {
                     startFlush(buffered);
                 }
             } else if (commands.size() < MAX_RUNNING_COUNT
@@ -101,12 +106,18 @@ public final class ViewFlushPlanner implements LeaderTask {
                 partition.getTable().getDescriptor(),
                 partition.toDescriptor(),
                 MIN_TIMEOUT.multipliedBy(1L << Math.min(timeoutCounts.count(id), MAX_TIMEOUT_DOUBLINGS)));
-        runners.put(id, node);
+        Stream<NodeRecord> replicas = request.partition().tablets().stream()
+                .flatMap(tablet -> tablet.listDeltaReceiverIds().stream())
+                .distinct()
+                .map(nodes::getNode)
+                .filter(NodeRecord::isAlive);
+        var attempt = new Attempt(Stream.concat(Stream.of(node), replicas).toList());
+        attempts.put(id, attempt);
         Futures.addCallback(
                 rpc.call(node.descriptor().address(), request, request.timeout()),
                 environment.scheduler(),
                 response -> {
-                    runners.remove(id, node);
+                    attempts.remove(id, attempt);
                     timeoutCounts.setCount(id, 0);
                     if (response.isLost()) {
                         LOG.warn(
@@ -119,7 +130,7 @@ public final class ViewFlushPlanner implements LeaderTask {
                 failure -> {
                     LOG.debug("Cannot flush partitionId={}: {}", id, failure.getCode());
                     timeoutCounts.add(id, failure.getCode() == ErrorCode.TIMEOUT ? 1 : 0);
-                    environment.scheduler().schedule(RETRY_DELAY, () -> runners.remove(id, node));
+                    environment.scheduler().schedule(RETRY_DELAY, () -> attempts.remove(id, attempt));
                 });
     }
 }

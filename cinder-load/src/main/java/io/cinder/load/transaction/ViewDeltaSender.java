@@ -227,8 +227,10 @@ final class ViewDeltaSender {
         if (memory == null) {
             memory = pool.openReservation("the view deltas of a load");
         }
-        if (memory.getSizeBytes() + sizeBytes > Math.min(MAX_SIZE_BYTES, pool.getLimitBytes() / 4)
-                || pool.getUsedBytes() + sizeBytes > pool.getLimitBytes()) {
+        long maxLoadBytes = Math.min(MAX_SIZE_BYTES, pool.getLimitBytes() / 4);
+        // A gap slows all queries of the view, so the replicas on this node give way at the limit, and not its loads.
+        if (memory.getSizeBytes() + sizeBytes > maxLoadBytes
+                || pool.getUsedBytes() + sizeBytes > pool.getLimitBytes() + maxLoadBytes) {
             LOG.debug("transactionId={} has no memory for the deltas of its materialized views", transactionId);
             abandonDeltas();
         } else {

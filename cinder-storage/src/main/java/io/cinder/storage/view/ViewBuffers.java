@@ -236,7 +236,7 @@ public final class ViewBuffers {
                 .filter(generation -> !buffer.isFlushed(generation))
                 .mapToLong(Generation::getSizeBytes)
                 .sum();
-        if (buffers.values().stream().mapToLong(getUnflushedBytes).sum() > pool.getLimitBytes() / 3) {
+        if (buffers.values().stream().mapToLong(getUnflushedBytes).sum() > pool.getLimitBytes() / 4) {
             nextMemoryFlushTick = tickCount + SLOW_TICK_COUNT;
             TabletBuffer largest = Collections.max(buffers.values(), Comparator.comparingLong(getUnflushedBytes));
             largest.getGenerations().stream()

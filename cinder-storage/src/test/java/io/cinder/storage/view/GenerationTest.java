@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
 import io.cinder.core.memory.MemoryBudget;
 import io.cinder.core.memory.MemoryPolicy;
 import io.cinder.core.memory.MemoryShare;
@@ -19,6 +22,8 @@ import io.cinder.protocol.metadata.ViewSnapshot;
 import io.cinder.storage.segment.BucketFunction;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -104,6 +109,54 @@ class GenerationTest {
                         .readRows(null, 100, _ -> {})
                         .next())
                 .hasMessageContaining("no longer has the totals");
+    }
+
+    /// Otherwise, frequent reads would each search it, and leave no time to apply it.
+    @Test
+    void appliesOnlyLongBacklogWhenOneSliceIsRead() {
+        var random = new Random(1);
+        var generation = new Generation(LAYOUT, 0, lock, Long.MAX_VALUE);
+        for (int rowCount : new int[] {1_000, 150_000}) {
+            appendDelta(generation, random, rowCount, () -> BigDecimal.ONE);
+
+            checkTopGroups(random, 0, deltas.size(), List.of(generation));
+
+            assertThat(generation.hasUnappliedDeltas()).isEqualTo(rowCount == 1_000);
+        }
+    }
+
+    @Test
+    void spreadsOnlyRowsOfHotKey() {
+        long hotHash = BucketFunction.computeHash(List.of(DataType.BIGINT), List.of(1L));
+        ColumnBatch rows = ColumnBatch.create(SCHEMA.getColumnTypes(), 0);
+        for (long row = 0; row < 10_000; row++) {
+            rows.addRow(List.of(row % 2 == 0 ? 1L : row % 100, "product-" + row, 1L, BigDecimal.ONE));
+        }
+        ByteBuffer delta =
+                new DeltaEncoder().encodeBatch(SCHEMA, rows).getFirst().bytes();
+        var detector = new HotKeyDetector(0);
+        for (int second = 1; second <= 2; second++) {
+            for (int count = 0; count < (15 << 20) * second / delta.remaining(); count++) {
+                detector.recordDelta(delta);
+            }
+            assertThat(detector.takeHotHashes(Duration.ofSeconds(second).toNanos()))
+                    .isEqualTo(second == 1 ? List.of() : List.of(hotHash));
+        }
+
+        int homeBucket = BucketFunction.scaleHash(hotHash, 64);
+        SetMultimap<Boolean, Integer> bucketsByIsHot = HashMultimap.create();
+        for (long id = 0; id < 100; id++) {
+            new KeySpreading(List.of(hotHash), 64, new TransactionId(id))
+                    .routeDelta(
+                            delta,
+                            homeBucket,
+                            (run, bucket) -> bucketsByIsHot.put(SliceMap.readHash(run) == hotHash, bucket));
+        }
+        assertThat(bucketsByIsHot.get(false)).containsExactly(homeBucket);
+        assertThat(bucketsByIsHot.get(true))
+                .hasSize(8)
+                .hasSameElementsAs(
+                        KeySpreading.streamBuckets(hotHash, 64).boxed().toList());
     }
 
     @Test
