@@ -93,6 +93,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Shared tablets: a push that costs the same on any number of buckets and nodes](shared-tablets.md)
 - [Node metadata: one checkpoint and one install operation](storage-metadata.md)
 - [Writing large loads once, and the merges of a whole day](write-once.md)
+- [Packs: a live day without a merge](packs.md)
 - [The merge kernel](merge-kernel.md)
 
 ## Coordinators and placement

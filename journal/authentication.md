@@ -33,7 +33,7 @@ each includes JIT compilation.
 | Plain | 1.25, 0.36, 0.35, 0.33, 0.38 |
 | TLS with the JDK provider | 2.69, 1.25, 1.35, 1.23, 1.17 |
 
-So TLS adds about 0.9 CPU-seconds per GB of input. Not tried: Netty's BoringSSL provider, and TLS in the main benchmark.
+So TLS added about 0.9 CPU-seconds per GB of input. The HTTP port now [uses BoringSSL](packs.md#the-transfer-path).
 
 ## Limiting wrong passwords
 

@@ -6,6 +6,7 @@ Ingest cost 4.7 times the limit of its design, and the merge with its transfers 
 wrote 2.0 bytes per input byte. A prototype that wrote large pushes to final files and never merged them gained 1.6x.
 
 **That gain was not reached: with the merge counted, it is about 1.04x.** Nearly all of it came from omitting the merge.
+[Packs](packs.md) have since replaced the part files, and defer that merge.
 
 ## A day, estimated
 
