@@ -87,6 +87,7 @@ about 0.12 ms per MB by the table above, was not measured by itself.
 
 **BoringSSL** serves the HTTP port (8703d776). With it on all ports, one pair at the same time on a busy machine gave 81 against 71 MB per
 CPU-second. The profiles showed no gain on internal connections, and there it would refuse peers with P-521 keys, so those keep the JDK.
+Netty's default allocator then spent 0.28 ms per MB on buffers for the decrypted records, 0.22 with larger caches, and its pooled one 0.07.
 
 **The log seemed to write 810 KB for each push of 64 KB** on 48 machines. Files were filled with zeros in writes of 256 KB, and Linux sizes cached
 pages by such a write, and counts a whole page when part of it changes. With writes of 16 KB, one local pair counted 77 against 138 KB.

@@ -10,6 +10,7 @@ import io.cinder.server.security.Authenticator;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -93,6 +94,8 @@ public final class HttpServer implements AutoCloseable {
         }
 
         if (tlsContext != null) {
+            // A body waits in records of 16 KB, for which the default allocator would keep allocating native memory.
+            channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
             channel.pipeline().addLast(tlsContext.get().newHandler(channel.alloc()));
         }
         var decoder = new RequestDecoder();
