@@ -63,7 +63,26 @@ By estimate it would only equal the merged layout.
 **Wrong guess:** that the claims of ordinary merges would also divide a pass among the replicas. On 24 nodes they merged each row 1.26
 to 1.35 times. Now the replica that starts a pass keeps it.
 
-@@RESULTS@@
+## Against 0.3.0
+
+24 nodes and 3 coordinators ran on an idle machine with 32 EPYC cores without AVX-512. Both clusters first took pushes of 25 KB to 50 MB for 35
+to 40 s. They then took turns with 15 GB in pushes of 1 to 50 MB, from the same benchmark. The new side includes the faster row path. Cells are MB per CPU-second, in the order of the runs.
+
+| Build | 0.3.0 | While loads arrive | With the deferred merges |
+|---|---|---|---|
+| Plain, soon after eafb44b6 | 107, 114 | 168, 198 | 94, 107 |
+| TLS, 39b5ff87 | 72, 76, 84 | 138, 149, 172 | 79, 86, 97 |
+
+The targets were 2.4 times while loads arrive, and 2 times with TLS and all merges. **Both are missed.** Stored bytes after the merges were equal, and so
+were the times of store queries. Receipt lookups on the merged table took 13 to 18 ms with TLS, against 12 to 14.
+
+A profile of the first row had 4.3 ms per MB, where the target is 3.7: the row path 2.36, the nodes' event loops 0.77, HTTP 0.31, pack files 0.29,
+the nodes' compilers 0.11 and the coordinators 0.47. The benchmark counted 5.3, with the seconds in which it waits and polls.
+
+Deferring a merge does not make it cheaper. The pass costs 4 to 5 ms per MB here, with code that is still being compiled and 14 s or more of waiting. In
+a local profile, half of it was the merge, and most of the rest was copying its result to two peers. With TLS, replicas still merged 9 to 18%
+of the rows twice, against 2 to 9% in 0.3.0; claims that wait for a new connection are the likely cause. Twice the old rate leaves about
+1 ms per MB for that pass, so only a day without any could reach it. The benchmark counts this local pass, and not the rewrite by bucket that usually replaces it.
 
 ## The transfer path
 
@@ -98,4 +117,5 @@ A push of 1 MB with rows in 400 partitions cost 106 ms against 43 without, on a 
 of 1,200 replicas: 31 in the event loops, 18 in merges and their copies, and the rest in the log, the encoder and GC. The profile is
 flat, and mostly cache misses in maps. Two needless scans, of a replica's rowsets and of a table's tablets, had 7.5 ms, and are removed.
 
-@@LATE@@
+**The target of 1.5 is still missed.** It leaves under 20 µs for a partition with all its replicas, so late rows would have to share one tablet.
+Dropping, truncating and expiring a partition, views and backups all rely on a tablet having the rows of only one.
