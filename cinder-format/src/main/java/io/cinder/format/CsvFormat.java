@@ -10,15 +10,18 @@ import io.cinder.format.csv.CsvLayout;
 import io.cinder.format.csv.CsvPreamble;
 import io.cinder.format.scan.BoundaryScanner;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Maps CSV fields to columns, by position or by the header.
 final class CsvFormat implements TextFormat {
     private final InputOptions options;
     private final List<Column> columns;
+    private final @Nullable String sequenceName;
     private final CsvLayout positionalLayout;
 
-    CsvFormat(InputOptions options, List<Column> columns, List<String> fieldNames) {
+    CsvFormat(InputOptions options, List<Column> columns, List<String> fieldNames, @Nullable String sequenceName) {
         this.options = options;
+        this.sequenceName = sequenceName;
         this.columns = columns;
         List<String> allNames = ImmutableList.<String>builder()
                 .addAll(fieldNames)
@@ -110,7 +113,9 @@ final class CsvFormat implements TextFormat {
         private void applyHeader() {
             CsvHeader header = preamble.getHeader();
             if (header != null && options.fieldNames().isEmpty()) {
-                layout = createLayout(header.mapColumns(options.csvSyntax(), columns), 0);
+                FieldMapping mapping = header.mapColumns(options.csvSyntax(), columns);
+                mapping.checkSequenceColumn(columns, sequenceName, "The header line");
+                layout = createLayout(mapping, 0);
             } else if (header != null) {
                 header.checkOrder(options.fieldNames());
             }

@@ -21,17 +21,19 @@ import org.jspecify.annotations.Nullable;
 public final class InputPlan {
     private final InputOptions options;
     private final List<Column> columns;
+    private final @Nullable String sequenceName;
     private final ValueCaster caster;
     private final @Nullable TextFormat textFormat;
 
-    private InputPlan(InputOptions options, List<String> fieldNames, List<Column> columns, ZoneId tableTimeZone) {
+    private InputPlan(InputOptions options, List<String> fieldNames, List<Column> columns, @Nullable String sequenceName, ZoneId tableTimeZone) {
         this.options = options;
+        this.sequenceName = sequenceName;
         this.columns = columns;
         caster = new ValueCaster(
                 chooseSyntax(options.valueSyntax(), columns),
                 Objects.requireNonNullElse(options.timeZone(), tableTimeZone));
         textFormat = switch (options.format()) {
-            case CSV -> new CsvFormat(options, columns, fieldNames);
+            case CSV -> new CsvFormat(options, columns, fieldNames, sequenceName);
             case JSON -> new JsonFormat(options, columns, fieldNames);
             case PARQUET, BATCHES -> null;
         };
@@ -44,15 +46,16 @@ public final class InputPlan {
         List<String> fieldNames = options.fieldNames().isEmpty()
                 ? outputColumns.stream().map(Column::name).toList()
                 : options.fieldNames();
-        return create(options, fieldNames, outputColumns, tableTimeZone);
+        return create(options, fieldNames, outputColumns, /* sequenceName= */ null, tableTimeZone);
     }
 
     /// Like the other factory, for a caller whose output columns are not the input's default fields.
     ///
     /// @param fieldNames those of the `columns` option, or else the fields of an input without a header
+    /// @param sequenceName a column that a CSV header or a Parquet file must have, even if it is nullable
     public static InputPlan create(
-            InputOptions options, List<String> fieldNames, List<Column> outputColumns, ZoneId tableTimeZone) {
-        return new InputPlan(options, fieldNames, List.copyOf(outputColumns), tableTimeZone);
+            InputOptions options, List<String> fieldNames, List<Column> outputColumns, @Nullable String sequenceName, ZoneId tableTimeZone) {
+        return new InputPlan(options, fieldNames, List.copyOf(outputColumns), sequenceName, tableTimeZone);
     }
 
     public InputOptions getOptions() {
@@ -61,6 +64,10 @@ public final class InputPlan {
 
     public List<Column> getColumns() {
         return columns;
+    }
+
+    public @Nullable String findSequenceName() {
+        return sequenceName;
     }
 
     public ValueCaster getCaster() {

@@ -43,7 +43,7 @@ public record KeyHistory(
                 || commitIndex <= getStart(table).stamp().logIndex()) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
-                    "Cannot revert label '%s', and nothing was reverted: the load precedes the snapshot history of key table '%s', or its restore, so the rows that it replaced are gone"
+                    "Cannot revert label '%s', and this statement changed nothing: the load precedes the snapshot history of key table '%s', or its restore, so the rows that it replaced are gone; an earlier revert of it stays in effect"
                             .formatted(load.label(), table.getDescriptor().getName()));
         }
     }

@@ -130,4 +130,13 @@ public record FieldMapping(int fieldCount, int[] fieldByColumn, List<FlagField> 
             }
         }
     }
+
+    /// Throws if no field supplies the column `sequenceName`, because every row would then lose to the stored one.
+    public void checkSequenceColumn(List<Column> columns, @Nullable String sequenceName, String source) {
+        if (findAbsentColumns(columns).stream().anyMatch(column -> column.name().equalsIgnoreCase(sequenceName))) {
+            throw new CinderException(
+                    ErrorCode.MALFORMED_INPUT,
+                    "%s lacks the sequence column '%s', which upserts and deletions need".formatted(source, sequenceName));
+        }
+    }
 }

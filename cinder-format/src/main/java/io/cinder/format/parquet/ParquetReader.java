@@ -126,6 +126,7 @@ public final class ParquetReader {
         }
         mapping.checkRequiredColumns(
                 plan.getColumns(), ErrorCode.MALFORMED_INPUT, "The Parquet file or the columns option");
+        mapping.checkSequenceColumn(plan.getColumns(), plan.findSequenceName(), "The Parquet file");
         List<SchemaElement> leafElements =
                 metadata.schema().stream().filter(SchemaElement::isPrimitive).toList();
         List<SourceColumn> sourceColumns = new ArrayList<>();

@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// How the rows of a load become the upserts and tombstones of a key table. Immutable.
 ///
@@ -52,6 +53,7 @@ final class ChangeLayout {
     private final List<Column> visibleColumns;
     private final List<Column> flagColumns = new ArrayList<>();
     private final boolean deletesAllRows;
+    private final @Nullable String sequenceFieldName;
 
     /// Whether the rows are the tombstones of a `DELETE`, whose last field is their position.
     private final boolean hasPositions;
@@ -66,6 +68,12 @@ final class ChangeLayout {
         Set<String> assignedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         options.assignments().forEach(text -> assignedNames.add(new TokenCursor(text).parseIdentifier()));
         checkSequence(options, assignedNames, extraColumns);
+        sequenceFieldName = schema.findSequenceColumn()
+                .filter(column -> column.defaultValue() == null)
+                .map(Column::name)
+                .filter(name -> !assignedNames.contains(name)
+                        && extraColumns.stream().map(Column::name).noneMatch(name::equalsIgnoreCase))
+                .orElse(null);
         OptionReader.checkOption(
                 options.hiddenFieldNames().size() <= 1
                         && options.hiddenFieldNames().stream().allMatch(ChangeLayout::isConnectorFlag),
@@ -104,6 +112,12 @@ final class ChangeLayout {
                                                     ? "Option merge_type=" + changes.mergeType()
                                                     : "A sequence column or merge_condition"));
         }
+    }
+
+    /// Returns the name of the sequence column, if only a field of the input can supply its values.
+    @Nullable
+    String findSequenceFieldName() {
+        return sequenceFieldName;
     }
 
     TableSchema createInputSchema() {

@@ -77,6 +77,7 @@ class KeyTableTest {
         assertRefused("ALTER TABLE stock ADD COLUMN __cinder_position BIGINT", "reserved");
         assertRefused("ALTER TABLE stock RENAME COLUMN note TO __op", "reserved");
         assertRefused("ALTER TABLE stock DROP COLUMN changed", "sequence column");
+        assertRefused("ALTER TABLE stock DISTRIBUTED BY HASH (id) BUCKETS 5", "the same key and sequence column");
         assertRefused(
                 "CREATE MATERIALIZED VIEW totals AS SELECT note, SUM(units) FROM stock GROUP BY note",
                 "UNIQUE KEY table");
@@ -142,6 +143,7 @@ class KeyTableTest {
         format=json | {"id":1,"changed":1,"units":1,"_change_type":"update_preimage"} | the flag must be
         format=json;json_root=$.after | {"op":"d","after":null} | envelope=debezium
         columns=id,units | 1,1 | sequence column 'changed'
+        format=csv_with_names | id,units 1,1 | header line lacks the sequence column 'changed'
         merge_condition=units | 1,1,1 | the sequence column 'changed'
         merge_type=MERGE | 1,1,1 | require each other
         merge_type=MERGE;delete=absent = 1 | 1,1,1 | Option delete
