@@ -25,7 +25,12 @@ public final class InputPlan {
     private final ValueCaster caster;
     private final @Nullable TextFormat textFormat;
 
-    private InputPlan(InputOptions options, List<String> fieldNames, List<Column> columns, @Nullable String sequenceName, ZoneId tableTimeZone) {
+    private InputPlan(
+            InputOptions options,
+            List<String> fieldNames,
+            List<Column> columns,
+            @Nullable String sequenceName,
+            ZoneId tableTimeZone) {
         this.options = options;
         this.sequenceName = sequenceName;
         this.columns = columns;
@@ -54,7 +59,11 @@ public final class InputPlan {
     /// @param fieldNames those of the `columns` option, or else the fields of an input without a header
     /// @param sequenceName a column that a CSV header or a Parquet file must have, even if it is nullable
     public static InputPlan create(
-            InputOptions options, List<String> fieldNames, List<Column> outputColumns, @Nullable String sequenceName, ZoneId tableTimeZone) {
+            InputOptions options,
+            List<String> fieldNames,
+            List<Column> outputColumns,
+            @Nullable String sequenceName,
+            ZoneId tableTimeZone) {
         return new InputPlan(options, fieldNames, List.copyOf(outputColumns), sequenceName, tableTimeZone);
     }
 

@@ -31,6 +31,7 @@ import io.cinder.protocol.backup.Repository;
 import io.cinder.protocol.backup.SnapshotManifest;
 import io.cinder.protocol.backup.SubmitBackup;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Empty;
 import java.util.ArrayList;
@@ -137,7 +138,8 @@ public record BackupCommands(
                         .map(table -> describeTable(table, getPartitions.apply(table)))
                         .toList(),
                 labels.getKeyDatabaseIds(tables.getFirst().getDescriptor().databaseId()),
-                List.of());
+                List.of(),
+                Feature.BACKUP_LEVELS.isEnabled(store.getFeatureLevel()) ? store.getFeatureLevel() : 0);
         jobs.putJob(new BackupJob.Definition(
                 jobId,
                 Kind.BACKUP,

@@ -98,7 +98,11 @@ public final class SchemaChanges {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
                     "Cannot change the bucket count of table '%s', which has a key or shared_tablets=false; %s, then use SWAP WITH"
-                            .formatted(current.name(), current.schema().isKeyTable() ? "create a table with the same key and sequence column, copy the rows with INSERT ... SELECT, which omits the sequence values of deleted keys" : "copy it with CREATE TABLE AS"));
+                            .formatted(
+                                    current.name(),
+                                    current.schema().isKeyTable()
+                                            ? "create a table with the same key and sequence column, copy the rows with INSERT ... SELECT, which omits the sequence values of deleted keys"
+                                            : "copy it with CREATE TABLE AS"));
         }
         TableDefinition changed = current.withBucketCount(command.bucketCount());
         CatalogLimits.checkDefinition(changed);

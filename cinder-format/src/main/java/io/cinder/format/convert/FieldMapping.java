@@ -136,7 +136,8 @@ public record FieldMapping(int fieldCount, int[] fieldByColumn, List<FlagField> 
         if (findAbsentColumns(columns).stream().anyMatch(column -> column.name().equalsIgnoreCase(sequenceName))) {
             throw new CinderException(
                     ErrorCode.MALFORMED_INPUT,
-                    "%s lacks the sequence column '%s', which upserts and deletions need".formatted(source, sequenceName));
+                    "%s lacks the sequence column '%s', which upserts and deletions need"
+                            .formatted(source, sequenceName));
         }
     }
 }

@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 /// bytes. `HASH` is the first half of the file's SHA-256, so a manifest determines every byte of its snapshot, and
 /// repeated or concurrent tasks cannot overwrite each other.
 ///
+/// A manifest with a feature level has format version 2. Release 0.3.0 would skip the fields that it does not know, and
+/// restore wrong rows.
+///
 /// A missing or altered file causes `MALFORMED_INPUT`, and a failure that may pass `SOURCE_UNAVAILABLE`.
 ///
 /// @param repository what `location` must hold; null while a repository is being created
@@ -44,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 public record RepositoryFiles(
         FileSource source, String location, @Nullable Repository repository, long dropCount) implements AutoCloseable {
     private static final int FORMAT_VERSION = 1;
+    private static final int MANIFEST_FORMAT_VERSION = 2;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final int HASH_LENGTH = 32;
     private static final int MAX_FILE_BYTES = Transport.MAX_FRAME_BYTES;
@@ -175,7 +179,7 @@ public record RepositoryFiles(
 
     /// Writes a file under its hash, and returns its path.
     <T> String addRecord(String directory, RecordCodec<T> codec, T value) {
-        byte[] contents = encodeFile(codec.encode(value));
+        byte[] contents = encodeFile(codec, value);
         String path = directory + "/" + computeHash(contents);
         writeFile(path, contents);
         return path;
@@ -193,7 +197,7 @@ public record RepositoryFiles(
     }
 
     <T> void writeRecord(String path, RecordCodec<T> codec, T value) {
-        writeFile(path, encodeFile(codec.encode(value)));
+        writeFile(path, encodeFile(codec, value));
     }
 
     <T> Optional<T> findRecord(String path, RecordCodec<T> codec) {
@@ -209,7 +213,7 @@ public record RepositoryFiles(
     <T> T writeRecordIfAbsent(String path, RecordCodec<T> codec, T value) {
         return findRecord(path, codec).orElseGet(() -> {
             try {
-                source.writeFileIfAbsent(getUri(path), encodeFile(codec.encode(value)));
+                source.writeFileIfAbsent(getUri(path), encodeFile(codec, value));
             } catch (IOException failure) {
                 throw createAccessError(path, failure);
             }
@@ -217,7 +221,8 @@ public record RepositoryFiles(
         });
     }
 
-    private static byte[] encodeFile(byte[] record) {
+    private static <T> byte[] encodeFile(RecordCodec<T> codec, T value) {
+        byte[] record = codec.encode(value);
         int sizeBytes = HEADER_BYTES + record.length + Integer.BYTES;
         if (sizeBytes > MAX_FILE_BYTES) {
             throw new CinderException(
@@ -227,7 +232,10 @@ public record RepositoryFiles(
         }
         ByteBuffer file = ByteBuffer.allocate(sizeBytes)
                 .putInt(Repository.FILE_MAGIC)
-                .putInt(FORMAT_VERSION)
+                .putInt(
+                        value instanceof SnapshotManifest manifest && manifest.featureLevel() > 0
+                                ? MANIFEST_FORMAT_VERSION
+                                : FORMAT_VERSION)
                 .put(record);
         return file.putInt(StoredFormats.computeChecksum(file.slice(0, file.position())))
                 .array();
@@ -241,7 +249,13 @@ public record RepositoryFiles(
                 || file.getInt(checksumOffset) != StoredFormats.computeChecksum(file.slice(0, checksumOffset))) {
             throw createDamageError(path, "does not match its checksum");
         }
-        StoredFormats.checkVersion("'" + getUri(path) + "'", file.getInt(), FORMAT_VERSION);
+        int formatVersion = file.getInt();
+        StoredFormats.checkVersion(
+                "'" + getUri(path) + "'",
+                formatVersion,
+                path.startsWith(MANIFEST_PREFIX) && formatVersion > FORMAT_VERSION
+                        ? MANIFEST_FORMAT_VERSION
+                        : FORMAT_VERSION);
         return codec.decode(file.limit(checksumOffset));
     }
 

@@ -60,7 +60,12 @@ public final class RowMapping {
                 new FieldConverter(new ValueCaster(options.valueSyntax(), zone), options.format() == InputFormat.CSV);
         transformPlan = planner.createPlan(converter);
         readsCurrentTime = planner.mentionsCurrentTime() || CurrentTimeDefault.isUsedBy(schema);
-        inputPlan = InputPlan.create(options, fieldNames, transformPlan.parsedColumns(), changeLayout == null ? null : changeLayout.findSequenceFieldName(), table.getTimeZone());
+        inputPlan = InputPlan.create(
+                options,
+                fieldNames,
+                transformPlan.parsedColumns(),
+                changeLayout == null ? null : changeLayout.findSequenceFieldName(),
+                table.getTimeZone());
         partitionKeys = options.partitionNames().stream()
                 .map(name -> PartitionNames.parseName(schema.partitioning(), name))
                 .collect(ImmutableSet.toImmutableSet());

@@ -18,13 +18,25 @@ import org.jspecify.annotations.Nullable;
 /// @param position identifies that index and its cluster
 /// @param labelDatabaseIds the IDs with which the labels were hashed
 /// @param labelPaths the files with the labels of all tables
+/// @param featureLevel that of the cluster, which a restore needs too; 0 before `Feature.BACKUP_LEVELS`
 public record SnapshotManifest(
         CommittedPosition position,
         long epochMillis,
         String databaseName,
         List<Table> tables,
         List<DatabaseId> labelDatabaseIds,
-        List<String> labelPaths) {
+        List<String> labelPaths,
+        int featureLevel) {
+    public SnapshotManifest(
+            CommittedPosition position,
+            long epochMillis,
+            String databaseName,
+            List<Table> tables,
+            List<DatabaseId> labelDatabaseIds,
+            List<String> labelPaths) {
+        this(position, epochMillis, databaseName, tables, labelDatabaseIds, labelPaths, 0);
+    }
+
     /// @param backupName the table's name in the backup, in a restore from feature level 3; otherwise null
     /// @param frozenTime the time at which a restored table without loads stopped aging, from feature level 3
     public record Table(
@@ -82,11 +94,13 @@ public record SnapshotManifest(
                 databaseName,
                 tables.stream().map(table -> table.mapTablets(addPath)).toList(),
                 labelDatabaseIds,
-                newLabelPaths);
+                newLabelPaths,
+                featureLevel);
     }
 
     public SnapshotManifest withTables(List<Table> newTables) {
-        return new SnapshotManifest(position, epochMillis, databaseName, newTables, labelDatabaseIds, labelPaths);
+        return new SnapshotManifest(
+                position, epochMillis, databaseName, newTables, labelDatabaseIds, labelPaths, featureLevel);
     }
 
     public List<String> getTableNames() {

@@ -4,6 +4,9 @@ package io.cinder.protocol.membership;
 ///
 /// The comment of a constant lists its formats. Constants are in alphabetical order, and are never stored or sent.
 public enum Feature {
+    /// `SnapshotManifest.featureLevel`, and manifests of format version 2.
+    BACKUP_LEVELS(FeatureLevel.LEVEL_4, "This snapshot"),
+
     /// A `TRUNCATE` that creates no empty partitions in place of many tablets, and `DeleteBackupResults`, for which
     /// the task results of an ended backup or restore stay.
     BOUNDED_COMMANDS(FeatureLevel.LEVEL_4, "This command"),

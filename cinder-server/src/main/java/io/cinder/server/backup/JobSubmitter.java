@@ -14,6 +14,7 @@ import io.cinder.protocol.backup.SubmitBackup;
 import io.cinder.protocol.backup.SubmitRestore;
 import io.cinder.protocol.ddl.StagingTable;
 import io.cinder.protocol.membership.Feature;
+import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.server.sql.DdlExecutor;
@@ -80,6 +81,10 @@ record JobSubmitter(StatementContext context, RepositoryFiles files) {
                 .orElseThrow(() -> new CinderException(
                         ErrorCode.INVALID_ARGUMENT,
                         "Repository '%s' has no snapshot '%s'".formatted(spec.repositoryName(), spec.snapshotName())));
+        FeatureLevel.checkEnabled(
+                context.readCatalog().featureLevel(),
+                manifest.featureLevel(),
+                "Snapshot '%s'".formatted(spec.snapshotName()));
         List<BackupStatement.RestoredTable> names = statement.tables().isEmpty()
                 ? Lists.transform(manifest.getTableNames(), name -> new BackupStatement.RestoredTable(name, name))
                 : statement.tables();

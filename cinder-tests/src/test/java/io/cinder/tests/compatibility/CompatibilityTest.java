@@ -19,6 +19,8 @@ import io.cinder.tools.cluster.LocalProcess;
 import io.cinder.tools.support.RemoteFileLoad;
 import io.cinder.tools.support.Waits;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -102,6 +104,41 @@ class CompatibilityTest {
                             .readTableLabels(LOGGED_DATABASE, "items", List.of())
                             .featureLevel())
                     .isEqualTo(FeatureLevel.LEVEL_3);
+        }
+    }
+
+    @Test
+    void restoresABackupOfLevel4OnlyAfterFinalizing(@TempDir Path temporaryDirectory) throws Exception {
+        try (TestCluster source = TestCluster.start(options -> {
+                    options.coordinatorCount = 1;
+                    options.nodeCount = 1;
+                });
+                TestCluster target = ClusterArchive.createCluster(temporaryDirectory, "localhost")) {
+            new ClusterArchive(ClusterArchive.DIRECTORY.resolve("0.3.0.zip"))
+                    .restoreDirectories(target.getLocalCluster());
+            target.getLocalCluster().start();
+            String createRepository = "CREATE REPOSITORY newer WITH LOCAL ON LOCATION 'file://%s'";
+            Path sourcePath = source.getLocalCluster().getImportDirectory().resolve("newer");
+            Path targetPath = target.getLocalCluster().getImportDirectory().resolve("newer");
+            String database = source.createDatabase(
+                    "CREATE TABLE stock (id INT, units INT) PRIMARY KEY (id) PROPERTIES ('replication_num' = '1')",
+                    "INSERT INTO stock VALUES (1, 5), (1, 6)",
+                    createRepository.formatted(sourcePath));
+            source.runBackupJob(database, "BACKUP SNAPSHOT monday TO newer");
+            Files.createDirectories(target.getLocalCluster().getImportDirectory());
+            Files.move(sourcePath, targetPath);
+            // Release 0.3.0 refuses every format version but 1.
+            assertThat(ByteBuffer.wrap(Files.readAllBytes(targetPath.resolve("snapshots/monday.manifest")))
+                            .getInt(Integer.BYTES))
+                    .isEqualTo(2);
+
+            target.getClient().executeStatement(null, createRepository.formatted(targetPath));
+            String restore = "RESTORE SNAPSHOT monday FROM newer";
+            assertThatThrownBy(() -> target.getClient().executeStatement(LOGGED_DATABASE, restore))
+                    .hasMessageContaining("Snapshot 'monday' needs featureLevel=4");
+            target.getClient().executeStatement(null, "ALTER SYSTEM FINALIZE UPGRADE");
+            target.runBackupJob(LOGGED_DATABASE, restore);
+            assertThat(target.queryRows(LOGGED_DATABASE, "SELECT * FROM stock")).containsExactly("1|6");
         }
     }
 
