@@ -27,7 +27,8 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Closes the generations of views that have reached their age, and lets a node flush each closed one.
+/// Closes the generations of views that have reached their age or lost a replica, and lets a node flush each closed
+/// one.
 public final class ViewFlushPlanner implements LeaderTask {
     private static final Logger LOG = LoggerFactory.getLogger(ViewFlushPlanner.class);
 
@@ -35,17 +36,23 @@ public final class ViewFlushPlanner implements LeaderTask {
     /// combines fewer rows.
     private static final Duration MAX_GENERATION_AGE = Duration.ofMinutes(1);
 
-    /// The timeout doubles with each expiry, up to [#MAX_TIMEOUT_DOUBLINGS] times.
-    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(40);
+    /// A lost message delays a flush by its timeout, which is this and [#TIMEOUT_PER_ROW] for each base row.
+    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(8);
 
-    private static final int MAX_TIMEOUT_DOUBLINGS = 3;
+    private static final Duration TIMEOUT_PER_ROW = Duration.ofNanos(2_000);
+
+    /// Memory bounds what a replica writes, however many base rows that stands for.
+    private static final long MAX_COUNTED_ROW_COUNT = 16_000_000;
+
+    /// The time for the rows doubles with each expiry.
+    private static final int MAX_TIMEOUT_DOUBLINGS = 4;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     /// A flush has a request to each replica of its partition.
     private static final int MAX_RUNNING_COUNT = 16;
 
     /// @param participants the runner and the live replicas, when the attempt started
-    private record Attempt(List<NodeRecord> participants) {}
+    private record Attempt(List<NodeRecord> participants, long startLogTimeMillis) {}
 
     private final Environment environment;
     private final Rpc rpc;
@@ -54,6 +61,7 @@ public final class ViewFlushPlanner implements LeaderTask {
     private final Map<PartitionId, Attempt> attempts = new TreeMap<>();
     private final Multiset<PartitionId> timeoutCounts = HashMultiset.create();
     private final List<Command<?>> commands = new ArrayList<>();
+    private long checkedNodesVersion;
 
     public ViewFlushPlanner(LeaderContext term, NodeRegistry nodes, ViewGenerations generations) {
         this.environment = term.environment();
@@ -65,23 +73,31 @@ public final class ViewFlushPlanner implements LeaderTask {
     @Override
     public List<Command<?>> planCommands(long logTimeMillis) {
         // A node that has died or restarted will not respond, and the memory of all others fills until the timeout.
+        // The restart of a rack must not start a duplicate for each of its nodes.
         attempts.values()
-                .removeIf(attempt -> attempt.participants().stream()
-                        .anyMatch(node -> node.changeIndex()
-                                != nodes.getNode(node.getId()).changeIndex()));
+                .removeIf(attempt -> logTimeMillis - attempt.startLogTimeMillis() >= MIN_TIMEOUT.toMillis()
+                        && attempt.participants().stream()
+                                .anyMatch(node -> node.changeIndex()
+                                        != nodes.getNode(node.getId()).changeIndex()));
+        boolean haveNodesChanged = nodes.getVersion() != checkedNodesVersion;
         for (ViewGenerations.Buffered buffered : generations.getBufferedPartitions()) {
             ViewGenerations.Stored stored = buffered.stored;
             if (stored.closed() != null) {
                 if (commands.isEmpty()
                         && attempts.size() < MAX_RUNNING_COUNT
                         && !attempts.containsKey(buffered.partition.getId())) {
-                    startFlush(buffered);
+                    startFlush(buffered, logTimeMillis);
                 }
             } else if (commands.size() < MAX_RUNNING_COUNT
-                    && logTimeMillis - requireNonNull(stored.open()).startLogTimeMillis()
-                            >= MAX_GENERATION_AGE.toMillis()) {
+                    && (logTimeMillis - requireNonNull(stored.open()).startLogTimeMillis()
+                                    >= MAX_GENERATION_AGE.toMillis()
+                            || (haveNodesChanged && hasLostReplica(buffered)))) {
                 commands.add(new CloseViewGeneration(stored.firstTabletId(), buffered.getOpenStart() + 1));
             }
+        }
+        // A generation that waits for a flush or for the next pass is checked again.
+        if (commands.isEmpty() && attempts.isEmpty()) {
+            checkedNodesVersion = nodes.getVersion();
         }
         if (generations.getBufferedPartitions().isEmpty()) {
             timeoutCounts.clear();
@@ -91,7 +107,20 @@ public final class ViewFlushPlanner implements LeaderTask {
         return planned;
     }
 
-    private void startFlush(ViewGenerations.Buffered buffered) {
+    /// Returns whether a replica has died or restarted during the open generation. An idle one would not notice.
+    private boolean hasLostReplica(ViewGenerations.Buffered buffered) {
+        long startMillis = requireNonNull(buffered.stored.open()).startLogTimeMillis();
+        return streamReplicas(buffered.partition).anyMatch(node -> node.changeLogTimeMillis() > startMillis);
+    }
+
+    private Stream<NodeRecord> streamReplicas(PartitionState partition) {
+        return partition.getTablets().stream()
+                .flatMap(tablet -> tablet.getPlacement().toDescriptor().listDeltaReceiverIds().stream())
+                .distinct()
+                .map(nodes::getNode);
+    }
+
+    private void startFlush(ViewGenerations.Buffered buffered, long logTimeMillis) {
         List<NodeRecord> liveNodes =
                 nodes.getNodes().stream().filter(NodeRecord::isAlive).toList();
         if (liveNodes.isEmpty()) {
@@ -105,13 +134,11 @@ public final class ViewFlushPlanner implements LeaderTask {
                 flush,
                 partition.getTable().getDescriptor(),
                 partition.toDescriptor(),
-                MIN_TIMEOUT.multipliedBy(1L << Math.min(timeoutCounts.count(id), MAX_TIMEOUT_DOUBLINGS)));
-        Stream<NodeRecord> replicas = request.partition().tablets().stream()
-                .flatMap(tablet -> tablet.listDeltaReceiverIds().stream())
-                .distinct()
-                .map(nodes::getNode)
-                .filter(NodeRecord::isAlive);
-        var attempt = new Attempt(Stream.concat(Stream.of(node), replicas).toList());
+                MIN_TIMEOUT.plus(TIMEOUT_PER_ROW.multipliedBy(
+                        Math.min(generations.estimateClosedRowCount(buffered), MAX_COUNTED_ROW_COUNT)
+                                << Math.min(timeoutCounts.count(id), MAX_TIMEOUT_DOUBLINGS))));
+        Stream<NodeRecord> replicas = streamReplicas(partition).filter(NodeRecord::isAlive);
+        var attempt = new Attempt(Stream.concat(Stream.of(node), replicas).toList(), logTimeMillis);
         attempts.put(id, attempt);
         Futures.addCallback(
                 rpc.call(node.descriptor().address(), request, request.timeout()),

@@ -188,6 +188,12 @@ public final class ViewGenerations implements ViewMaintenance {
                 List.copyOf(ViewPartitions.getCoverage(partition).spreadHashes().subList(0, source.spreadCount())));
     }
 
+    /// Estimates the base rows of the closed generation.
+    long estimateClosedRowCount(Buffered buffered) {
+        PartitionState base = partitions.getBasePartition(buffered.partition);
+        return (buffered.getOpenStart() - buffered.getFlushedPosition()) * (base.getRowCount() / base.getVersionSum());
+    }
+
     Collection<Buffered> getBufferedPartitions() {
         return Collections.unmodifiableCollection(bufferedPartitions.values());
     }
