@@ -149,8 +149,7 @@ class LeadershipTest {
 
         group.listFollowers().forEach(follower -> follower.process.resume());
         simulation.runUntil(() -> acknowledgedCount.get() == 20);
-        // The followers receive these entries in eight chunks. Each advance of the commit index takes one sync, except
-        // that two of them arrive during a running sync and share the next.
+        // The followers receive these entries in seven chunks, and each advance of the commit index takes one sync.
         assertThat(leader.process.getDisk().getSyncCount()).isEqualTo(initialSyncCount + 8);
     }
 
