@@ -18,6 +18,7 @@ import io.cinder.query.plan.PlanNode;
 import io.cinder.query.scan.Backlog;
 import io.cinder.query.scan.ScanPriority;
 import io.cinder.query.scan.ScanRequest;
+import io.cinder.query.view.ViewRewriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -308,9 +309,16 @@ final class ReplicaSelector {
     void retryAttempt(ScanAttempt attempt, CinderException error) {
         discardAttempt(attempt);
         attempt.tablets.forEach(tablet -> tablet.recordFailure(attempt.scan.getNodeId()));
+        if (ViewRewriter.canBaseTableHelp(error)) {
+            attempt.tablets.forEach(tablet -> tablet.recordUnavailability(attempt.scan.getNodeId()));
+            // No retry brings back the lost deltas of a view, and the query can read its table instead.
+            if (attempt.tablets.stream().anyMatch(tablet -> tablet.isUnavailableView(router::getReadiness))) {
+                collector.failScan(error);
+                return;
+            }
+        }
         // A stream that has sent rows cannot start again, so it waits longer for a replica's memory: until a dead
-        // caller
-        // would have released it. Its holder may itself be waiting for the memory of this query, so no longer.
+        // caller would have released it. Its holder may itself be waiting for the memory of this query, so no longer.
         boolean waitsForMemory = isSplit
                 && owner.hasReturnedRows()
                 && QueryMemoryPool.toFinalError(error).getCode() == ErrorCode.OVERLOADED;

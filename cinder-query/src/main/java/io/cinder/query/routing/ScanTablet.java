@@ -22,6 +22,7 @@ import java.util.function.ToLongFunction;
 final class ScanTablet {
     private final ScanTarget target;
     private final List<NodeId> failedNodeIds = new ArrayList<>();
+    private final List<NodeId> unavailableNodeIds = new ArrayList<>();
     private final List<ScanAttempt> pendingAttempts = new ArrayList<>();
     private boolean isAccepted;
     private boolean isReadInParts;
@@ -100,6 +101,19 @@ final class ScanTablet {
 
     void recordFailure(NodeId nodeId) {
         failedNodeIds.add(nodeId);
+    }
+
+    /// Records that a replica cannot serve the snapshot, as opposed to being busy.
+    void recordUnavailability(NodeId nodeId) {
+        unavailableNodeIds.add(nodeId);
+    }
+
+    /// Returns whether this is a view's tablet, and each replica is unavailable, or unhealthy and yet to answer.
+    boolean isUnavailableView(Function<NodeId, Readiness> getReadiness) {
+        return target.viewSnapshot() != null
+                && target.nodeIds().stream()
+                        .allMatch(nodeId -> unavailableNodeIds.contains(nodeId)
+                                || (hasAttemptOn(nodeId) && getReadiness.apply(nodeId) == Readiness.UNHEALTHY));
     }
 
     void markAccepted(boolean hasMorePages) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
+import io.cinder.protocol.metadata.ViewSnapshot;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -12,6 +13,25 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class ScanTabletTest {
+    @Test
+    void givesUpOnlyViewWhoseReplicasAreAllUnavailable() {
+        List<NodeId> nodeIds = List.of(new NodeId(1), new NodeId(2));
+        var target = new ScanTarget(new TableId(1), new TabletId(1), 1, nodeIds, false);
+        var table = new ScanTablet(target, nodeIds.getFirst());
+        var view = new ScanTablet(target.withViewSnapshot(new ViewSnapshot(0, 0, 1)), nodeIds.getFirst());
+
+        // A busy replica can answer later, and an unhealthy one has not been asked yet.
+        nodeIds.forEach(view::recordFailure);
+        view.recordUnavailability(nodeIds.getFirst());
+        assertThat(view.isUnavailableView(_ -> Readiness.UNHEALTHY)).isFalse();
+
+        view.recordUnavailability(nodeIds.getLast());
+        assertThat(view.isUnavailableView(_ -> Readiness.READY)).isTrue();
+
+        nodeIds.forEach(table::recordUnavailability);
+        assertThat(table.isUnavailableView(_ -> Readiness.UNHEALTHY)).isFalse();
+    }
+
     @Test
     void sortsTabletsWhileSuspicionExpires() {
         List<ScanTablet> tablets = new Random(1)

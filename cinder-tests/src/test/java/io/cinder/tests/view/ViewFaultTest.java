@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.cluster.LocalProcess;
+import io.cinder.tools.support.RawRequest;
 import java.io.IOException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,6 +39,12 @@ class ViewFaultTest {
             database.pushRows("sales", "during", rows);
 
             assertThat(database.compareQuery(TOTALS)).hasSize(STORE_COUNT).allMatch(row -> row.endsWith("|2"));
+            // Once the budget of retries is spent, each one would delay the query of the table by two seconds.
+            assertThat(cluster.sendRequest(1, RawRequest.ofGet("/metrics"))
+                            .body()
+                            .lines())
+                    .anyMatch(line -> line.startsWith("cinder_query_scan_requests_total{reason=\"first\"}"))
+                    .noneMatch(line -> line.startsWith("cinder_query_scan_requests_total{reason=\"retry\"}"));
 
             viewNode.launch();
             database.flushViews();
