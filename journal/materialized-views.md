@@ -6,6 +6,9 @@ On 240 machines, one store's top products cost 0.5 CPU-seconds on five minutes o
 target is 2 ms on a whole day, at 5,000 queries a second, beside 667 pushes a second. Only a summary that is clustered by
 store can reach that, and it must never be stale: a query that starts after a push's answer sees that push.
 
+This file has the first design. Its invariant, repairs and rewrite still hold, but [deltas in memory](view-buffers.md) have replaced its
+deltas and its cache, and so items 2, 4 and 5 of what remains.
+
 ## The invariant
 
 Each partition of a view has a *coverage* in the coordinators' state. At every log index:
