@@ -1,4 +1,5 @@
 package io.cinder.format;
+import io.cinder.format.scan.ByteSearch;
 
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.format.convert.BatchBuilder;
@@ -110,12 +111,17 @@ public final class ChunkParser {
                 batch);
         builder.limitRowCount(maxRowCount, onBatchFull);
         lineOfOffset = offset -> countMessagesThrough(offsets, messageCount, offset);
+        // JSON needs no check, because its grammar has no NUL bytes.
+        boolean mayBeWide = plan.getOptions().format() == InputFormat.CSV
+                && ByteSearch.findFirst(buffer, offsets[0], offsets[messageCount], (byte) 0) != ByteSearch.NOT_FOUND;
         for (int index = 0; index < messageCount; index++) {
             int start = offsets[index];
             int end = offsets[index + 1];
             builder.getRejections().startMessage(start);
             try {
-                checkMessageEncoding(plan.getOptions(), buffer, start, end);
+                if (mayBeWide) {
+                    checkMessageEncoding(plan.getOptions(), buffer, start, end);
+                }
                 builder.addMessage(ByteOrderMarks.skipMarks(buffer, start, end), end);
                 index += builder.addSimilarMessages(offsets, index, messageCount);
             } catch (MalformedRecordException exception) {
@@ -164,12 +170,9 @@ public final class ChunkParser {
         return builder;
     }
 
-    /// JSON needs no check, because its grammar has no NUL bytes.
     private static void checkMessageEncoding(InputOptions options, byte[] buffer, int start, int end)
             throws MalformedRecordException {
-        Charset encoding = options.format() == InputFormat.CSV
-                ? WideText.findUndeclaredEncoding(buffer, start, end, options)
-                : null;
+        Charset encoding = WideText.findUndeclaredEncoding(buffer, start, end, options);
         if (encoding != null) {
             throw new MalformedRecordException(
                     start,
