@@ -1,4 +1,6 @@
 package io.cinder.format;
+import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static io.cinder.format.ParsedInput.createPlan;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -66,6 +68,44 @@ class RegularRowsTest {
         assertThat(rowCount).isGreaterThan(30L * ROW_COUNT);
     }
 
+    /// One invalid field makes a whole block take the other kernels, so each block here has only one unusual field.
+    @Test
+    void blocksAgreeWithSingleRecordsOnEveryChangeOfOneField() {
+        List<Map.Entry<DataType, String>> examples = List.of(
+                Map.entry(DataType.TINYINT, "99"),
+                Map.entry(DataType.SMALLINT, "29999"),
+                Map.entry(DataType.INT, "-1999999999"),
+                Map.entry(DataType.ofDecimal(4, 2), "-12.50"),
+                Map.entry(DataType.ofDecimal(12, 2), "1234567890.12"),
+                Map.entry(DataType.DATE, "2027-02-28"),
+                Map.entry(DataType.ofDateTime(3), "2027-11-30 03:50:50.12"));
+        for (Map.Entry<DataType, String> example : examples) {
+            DataType type = example.getKey();
+            String valid = example.getValue();
+            InputPlan plan = createPlan(ParsedInput.createColumns(DataType.INT, DataType.INT, type), "decimal_separator=.");
+            int rowCount = 1_100 / (valid.length() + 5) + 1;
+            for (String text : listChanges(valid)) {
+                String lines = ("1,2," + valid + "\n").repeat(rowCount) + "1,2," + text + "\n";
+
+                assertThat(ParsedInput.parse(plan, lines).rows().stream().skip(rowCount - 1L).toList())
+                        .as("%s as %s", text, type)
+                        .isEqualTo(ParsedInput.parse(plan, "1,2," + valid + "\n1,2," + text).rows());
+            }
+        }
+    }
+
+    private static List<String> listChanges(String text) {
+        List<String> changes = new ArrayList<>(List.of("\\N", "0\\N", "-\\N", "1" + text));
+        for (int index = 0; index < text.length(); index++) {
+            changes.add(text.substring(0, index));
+            changes.add(text.substring(index));
+            for (char value : "0136 9/:-.".toCharArray()) {
+                changes.add(text.substring(0, index) + value + text.substring(index + 1));
+            }
+        }
+        return changes;
+    }
+
     @Test
     void windowsGiveTheRowsAndErrorsOfOneChunk() {
         for (int seed = 0; seed < 30; seed++) {
@@ -110,6 +150,14 @@ class RegularRowsTest {
         }
     }
 
+    @Test
+    void countsSpacesAfterSeparatorsAcrossWindows() {
+        InputPlan plan = createPlan(ParsedInput.createColumns(DataType.INT, DataType.STRING, DataType.STRING));
+        byte[] input = ("1, " + "x".repeat(300) + ", y\n").repeat(100).getBytes(UTF_8);
+
+        assertThatThrownBy(() -> ParsedInput.parse(plan, input, 5_000)).hasMessageContaining("space after every separator");
+    }
+
     private static void addRows(ColumnBatch batch, List<List<Object>> rows) {
         IntStream.range(0, batch.getRowCount()).forEach(row -> rows.add(batch.getRow(row)));
     }
@@ -148,7 +196,7 @@ class RegularRowsTest {
         double[] nullRatios = columns.stream()
                 .mapToDouble(column -> column.nullable() && random.nextBoolean() ? random.nextDouble() : 0.0001)
                 .toArray();
-        double errorRatio = random.nextBoolean() ? 0.002 : 0.00005;
+        double errorRatio = random.nextBoolean() ? 0.002 : 0.0003;
         String lineEnd = syntax == Syntax.QUOTED_CSV && random.nextBoolean() ? "\r\n" : "\n";
         var text = new StringBuilder();
         for (int row = 0; row < ROW_COUNT; row++) {
@@ -178,10 +226,12 @@ class RegularRowsTest {
         if (random.nextDouble() >= errorRatio) {
             return text;
         }
-        return switch (random.nextInt(6)) {
+        return switch (random.nextInt(8)) {
             case 0 -> text + "9".repeat(random.nextInt(300));
             case 1 -> "0".repeat(random.nextInt(3)) + "\\N";
             case 2 -> text.substring(0, random.nextInt(text.length() + 1));
+            case 3 -> text.substring(Math.max(text.length() - random.nextInt(1, 4), 0));
+            case 4 -> List.of("-", "-\\N", "\\5", "5N", "--1").get(random.nextInt(5));
             default -> RandomText.mutateText(random, text, "0123456789-+.:/ Tx\u00e9");
         };
     }

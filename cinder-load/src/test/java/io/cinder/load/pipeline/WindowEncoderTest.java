@@ -1,4 +1,7 @@
 package io.cinder.load.pipeline;
+import java.util.zip.GZIPOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -67,6 +70,21 @@ class WindowEncoderTest {
 
         assertThat(encodeWindows(createEncoder(table, Map.of("format", "csv")), input, random))
                 .isEqualTo(encodeBatch(createEncoder(table, Map.of("format", "csv", "where", "store = 1")), input));
+    }
+
+    @Test
+    void cutsDecompressedInputIntoWindows() throws IOException {
+        var random = new Random(2);
+        TableDefinition table = generateTable(random);
+        byte[] input = "7,sku,2027-01-10 10:00:00,R123,5\n".repeat(20_000).getBytes(UTF_8);
+        var compressed = new ByteArrayOutputStream();
+        try (var output = new GZIPOutputStream(compressed)) {
+            output.write(input);
+        }
+        RowEncoder encoder = createEncoder(table, Map.of("format", "csv", "compress_type", "gzip"));
+
+        assertThat(encodeWindows(encoder, compressed.toByteArray(), random))
+                .isEqualTo(encodeBatch(createEncoder(table, Map.of("format", "csv", "where", "store = 7")), input));
     }
 
     private static RowEncoder createEncoder(TableDefinition table, Map<String, String> options) {
@@ -143,8 +161,8 @@ class WindowEncoderTest {
         return () -> {
             String code = prefix + ("%0" + digitCount + "d").formatted(random.nextInt(valueCount));
             if (random.nextDouble() < exceptionRatio) {
-                return List.of("", code + "0", code.substring(1), "t" + code.substring(1))
-                        .get(random.nextInt(4));
+                return List.of("", code + "0", code.substring(1), "t" + code.substring(1), "17", "\\7")
+                        .get(random.nextInt(6));
             }
             return random.nextDouble() < nullRatio ? "\\N" : code;
         };
