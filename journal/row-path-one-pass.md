@@ -97,6 +97,8 @@ not start. An idle host remains to be measured.
 
 ## What remains
 
+[packed-rows.md](packed-rows.md) has the later work on the first three.
+
 1. **Parse from a window in the L2 cache.** The chunk is still copied to memory and read back, which is about 14% of the time.
    Rejections, `getRowLine` and preempted tasks refer to offsets in the whole chunk, so they must resolve per block first.
 2. **Keep a batch open across parts.** Parsing could then follow the socket without smaller segments, also for one chunk and for

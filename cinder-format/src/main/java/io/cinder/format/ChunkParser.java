@@ -1,5 +1,4 @@
 package io.cinder.format;
-import io.cinder.format.scan.ByteSearch;
 
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.format.convert.BatchBuilder;
@@ -7,6 +6,7 @@ import io.cinder.format.convert.MalformedRecordException;
 import io.cinder.format.convert.RowExclusion;
 import io.cinder.format.convert.Workspace;
 import io.cinder.format.scan.ByteOrderMarks;
+import io.cinder.format.scan.ByteSearch;
 import io.cinder.format.value.Excerpts;
 import java.nio.charset.Charset;
 import java.util.Arrays;

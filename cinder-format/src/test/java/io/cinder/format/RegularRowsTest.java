@@ -1,11 +1,10 @@
 package io.cinder.format;
-import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static io.cinder.format.ParsedInput.createPlan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.Column;
@@ -16,6 +15,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -82,14 +82,18 @@ class RegularRowsTest {
         for (Map.Entry<DataType, String> example : examples) {
             DataType type = example.getKey();
             String valid = example.getValue();
-            InputPlan plan = createPlan(ParsedInput.createColumns(DataType.INT, DataType.INT, type), "decimal_separator=.");
+            InputPlan plan =
+                    createPlan(ParsedInput.createColumns(DataType.INT, DataType.INT, type), "decimal_separator=.");
             int rowCount = 1_100 / (valid.length() + 5) + 1;
             for (String text : listChanges(valid)) {
                 String lines = ("1,2," + valid + "\n").repeat(rowCount) + "1,2," + text + "\n";
 
-                assertThat(ParsedInput.parse(plan, lines).rows().stream().skip(rowCount - 1L).toList())
+                assertThat(ParsedInput.parse(plan, lines).rows().stream()
+                                .skip(rowCount - 1L)
+                                .toList())
                         .as("%s as %s", text, type)
-                        .isEqualTo(ParsedInput.parse(plan, "1,2," + valid + "\n1,2," + text).rows());
+                        .isEqualTo(ParsedInput.parse(plan, "1,2," + valid + "\n1,2," + text)
+                                .rows());
             }
         }
     }
@@ -155,7 +159,8 @@ class RegularRowsTest {
         InputPlan plan = createPlan(ParsedInput.createColumns(DataType.INT, DataType.STRING, DataType.STRING));
         byte[] input = ("1, " + "x".repeat(300) + ", y\n").repeat(100).getBytes(UTF_8);
 
-        assertThatThrownBy(() -> ParsedInput.parse(plan, input, 5_000)).hasMessageContaining("space after every separator");
+        assertThatThrownBy(() -> ParsedInput.parse(plan, input, 5_000))
+                .hasMessageContaining("space after every separator");
     }
 
     private static void addRows(ColumnBatch batch, List<List<Object>> rows) {

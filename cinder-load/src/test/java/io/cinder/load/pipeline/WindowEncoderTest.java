@@ -1,7 +1,4 @@
 package io.cinder.load.pipeline;
-import java.util.zip.GZIPOutputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -17,6 +14,8 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
 import io.cinder.protocol.metadata.TableDefinition;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
 /// Compares windows, numbered strings and packed rows with one batch of the whole chunk.
