@@ -95,6 +95,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Writing large loads once, and the merges of a whole day](write-once.md)
 - [Packs: a live day without a merge](packs.md)
 - [The merge kernel](merge-kernel.md)
+- [Rewriting finished partitions by bucket](bucket-rewrite.md)
 
 ## Coordinators and placement
 
