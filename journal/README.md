@@ -74,6 +74,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Requests that name a reused label](reused-labels.md)
 - [Toward one pass from the socket to the columns](row-path-one-pass.md)
 - [The row path](row-path.md)
+- [Windows, tiles and packed rows](packed-rows.md)
 - [A slow receiving node refuses pushes](slow-receivers.md)
 - [The CPU time of a 64 KB push](small-pushes.md)
 - [Cutting input at record boundaries](splitting-input.md)

@@ -76,7 +76,7 @@ The row path without the HTTP read, against 0.3.0, in one run each at a load of 
 `200-tables` and ARM were not measured. The tests pass with vectors of 16, 32 and 64 bytes on x86.
 
 Whole pushes of 1 to 50 MB ran on an idle EPYC with 4 nodes, 4 GB after a warm-up of 4 GB, in three alternating runs. They include
-[packs](write-once.md) and all other changes up to 90d31b14. A timeout cut the latency runs short, so 50 MB has no figure.
+[packs](write-once.md) and all other changes up to 90d31b14. A timeout cut the latency runs short, so 50 MB is missing here.
 
 | | 0.3.0 | 90d31b14 |
 |---|---|---|
@@ -86,6 +86,7 @@ Whole pushes of 1 to 50 MB ran on an idle EPYC with 4 nodes, 4 GB after a warm-u
 | 10 MB at 1 Gbit/s | 15.4, 17.1, 18.0 | 9.7, 9.3 |
 | 10 MB at 10 Gbit/s | 24.2, 22.7 | 24.7 |
 
+One run on four contended cores gave 40 and then 19 ms for 50 MB at 1 Gbit/s, and 61 and then 56 ms at 10 Gbit/s.
 At 10 Gbit/s, the client outruns one worker, so the last chunks are not shortened and no segment is sent early.
 
 ## What stands in the way
