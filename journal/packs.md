@@ -61,7 +61,8 @@ they have paid for the merge. A transposed index would save those reads, but not
 By estimate it would only equal the merged layout.
 
 **Wrong guess:** that the claims of ordinary merges would also divide a pass among the replicas. On 24 nodes they merged each row 1.26
-to 1.35 times. Now the replica that starts a pass keeps it.
+to 1.35 times. Now the replica that starts a pass keeps it. That gives 1.00 on four nodes, but still 1.09 to 1.33 on 24, where the passes
+also last 20 s longer. So some peers wait out the claim and then merge by themselves. The cause is not known.
 
 ## Against 0.3.0
 
@@ -71,17 +72,18 @@ to 40 s. They then took turns with 15 GB in pushes of 1 to 50 MB, from the same 
 | Build | 0.3.0 | While loads arrive | With the deferred merges |
 |---|---|---|---|
 | Plain, soon after eafb44b6 | 107, 114 | 168, 198 | 94, 107 |
+| Plain, with the later row path and tablet choice | 110, 105, 119 | **200, 206, 222** | 108, 112, 117 |
 | TLS, 39b5ff87 | 72, 76, 84 | 138, 149, 172 | 79, 86, 97 |
 
-The targets were 2.4 times while loads arrive, and 2 times with TLS and all merges. **Both are missed.** Stored bytes after the merges were equal, and so
-were the times of store queries. Receipt lookups on the merged table took 13 to 18 ms with TLS, against 12 to 14.
+The targets were 2.4 times while loads arrive, and 2 times with TLS and all merges. **Both are missed,** at 1.8 to 2.0 and 1.1 times. Stored bytes after the merges were equal, and store
+queries took 0 to 13% longer in the plain runs. Receipt lookups on the merged table took 13 to 18 ms, against 12 to 15.
 
 A profile of the first row had 4.3 ms per MB, where the target is 3.7: the row path 2.36, the nodes' event loops 0.77, HTTP 0.31, pack files 0.29,
 the nodes' compilers 0.11 and the coordinators 0.47. The benchmark counted 5.3, with the seconds in which it waits and polls.
 
 Deferring a merge does not make it cheaper. The pass costs 4 to 5 ms per MB here, with code that is still being compiled and 14 s or more of waiting. In
-a local profile, half of it was the merge, and most of the rest was copying its result to two peers. With TLS, replicas still merged 9 to 18%
-of the rows twice, against 2 to 9% in 0.3.0; claims that wait for a new connection are the likely cause. Twice the old rate leaves about
+a local profile, half of it was the merge, and most of the rest was copying its result to two peers. The repeated merges
+above add to that. Twice the old rate leaves about
 1 ms per MB for that pass, so only a day without any could reach it. The benchmark counts this local pass, and not the rewrite by bucket that usually replaces it.
 
 ## The transfer path
