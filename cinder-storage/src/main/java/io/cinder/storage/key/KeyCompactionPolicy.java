@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 /// costs a scan as much as a live one. In the order of their priority, it merges:
 ///
 /// 1. The loads, once they have 16 segments.
-/// 2. Neighbors of similar numbers of live rows, five or more at once.
+/// 2. Neighbors of similar numbers of live rows, five or more at once, or fewer if they nearly reach the size limit.
 /// 3. The rowset with the largest share of dead rows alone, while they are over 15% of the tablet's.
 ///
 /// No result exceeds `maxMergeBytes` with its history, because repair copies a rowset as a whole.
@@ -125,6 +125,7 @@ final class KeyCompactionPolicy {
                 for (int end = start; end < runEnd && inputs.tryAdd(run.get(end)); end++) {
                     double fanIn = (double) inputs.totalWeight / inputs.maxWeight;
                     boolean isDue = fanIn >= minFanIn - 0.5
+                            || (fanIn >= 1.5 && inputs.sizeBytes > config.maxMergeBytes() / 2)
                             || situation.isUrgent()
                             || (situation.isIdle() && inputs.totalWeight <= NEGLIGIBLE_ROW_COUNT);
                     if (end > start && isDue && fanIn > bestFanIn) {
