@@ -135,7 +135,7 @@ final class KeyRewrites {
             if (history.startView().isHistory(segment) && history.currentView().isHistory(segment)) {
                 output.recordErasure(
                         segment.getVersions().intersect(history.startView().getRevertedVersions()),
-                        history.startPosition());
+                        history.startPosition(), history.startView().getVersion());
             } else {
                 kept.add(handle);
             }
@@ -177,7 +177,7 @@ final class KeyRewrites {
                     && !segment.getSegment().hasDroppedColumn(output.getSchema())) {
                 unchanged.add(handle);
             } else {
-                output.recordErasure(segment.getVersions().intersect(reverted), history.startPosition());
+                output.recordErasure(segment.getVersions().intersect(reverted), history.startPosition(), history.startView().getVersion());
                 output.mergeRows(retained, segment.getStamp());
             }
         }

@@ -1,4 +1,5 @@
 package io.cinder.storage.key;
+import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
@@ -32,6 +33,7 @@ final class KeyRowsetWriter {
 
     private VersionSet erasedReverts = VersionSet.EMPTY;
     private long minSnapshot;
+    private long minSnapshotVersion;
     private long writtenRowCount;
     private boolean isUnmergeable;
 
@@ -56,7 +58,7 @@ final class KeyRowsetWriter {
         KeySegment segment = handle.openSegment();
         StoredSegment stored = handle.getStored();
         if (segment.getRowCount() == 0) {
-            recordErasure(segment.getErasedReverts(), segment.getSegment().getMinSnapshot());
+            recordErasure(segment.getErasedReverts(), segment.getSegment().getMinSnapshot(), requireNonNull(segment.getStamp()).version());
         } else if (segment.countRowsOutside(segment.getVersions()) > 0) {
             mergeRows(List.of(new SegmentSelection(segment.getSegment(), segment.getVersions())), segment.getStamp());
         } else {
@@ -65,9 +67,14 @@ final class KeyRowsetWriter {
     }
 
     /// Records that rows are missing which the snapshots before `firstSnapshot` need.
-    void recordErasure(VersionSet revertedVersions, long firstSnapshot) {
+    ///
+    /// @param firstVersion that of the tablet at `firstSnapshot`
+    void recordErasure(VersionSet revertedVersions, long firstSnapshot, long firstVersion) {
         erasedReverts = erasedReverts.union(revertedVersions);
-        minSnapshot = Math.max(minSnapshot, firstSnapshot);
+        if (firstSnapshot > minSnapshot) {
+            minSnapshot = firstSnapshot;
+            minSnapshotVersion = firstVersion;
+        }
     }
 
     /// Writes the selected rows as few segments as the limits allow, or as none if there are no rows.
@@ -91,7 +98,7 @@ final class KeyRowsetWriter {
 
     Rowset finishRowset(VersionSet versions) throws IOException {
         if (minSnapshot > 0 || segments.isEmpty()) {
-            segments.add(writer.finishSegment(ResolutionStamp.encodeErasure(schema, erasedReverts, minSnapshot)));
+            segments.add(writer.finishSegment(ResolutionStamp.encodeErasure(schema, erasedReverts, minSnapshot, minSnapshotVersion)));
         }
         writer.syncSegments();
         return new Rowset(versions, null, segments).withUnmergeable(isUnmergeable);

@@ -1,4 +1,7 @@
 package io.cinder.storage.key;
+import io.cinder.storage.segment.SnapshotPositions;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 import com.google.common.collect.Range;
 import io.cinder.core.error.CinderException;
@@ -37,6 +40,7 @@ final class KeySegment implements AutoCloseable {
     private final KeyIndex.@Nullable Directory[] directories;
     private final @Nullable KeyFilter[] filters;
 
+    private final Map<Integer, Long> firstVersionsByEpoch = new ConcurrentHashMap<>();
     private volatile @Nullable SupersededRows vector;
     private volatile @Nullable Reverts lastReverts;
     private volatile @Nullable Range<TransactionId> transactionRange;
@@ -142,6 +146,19 @@ final class KeySegment implements AutoCloseable {
             lastReverts = last;
         }
         return last.versions();
+    }
+
+    /// Returns the first of its versions that was assigned after `epoch`, or the maximum. It blocks at the first call.
+    long findFirstVersionAfter(int epoch) {
+        return firstVersionsByEpoch.computeIfAbsent(epoch, _ -> {
+            // The transaction IDs of an epoch start where its snapshot positions do.
+            long firstId = SnapshotPositions.computePosition(epoch + 1, 0);
+            return runRead(segment::readVersions).stream()
+                    .filter(entry -> entry.transactionId().value() >= firstId && versions.contains(entry.version()))
+                    .mapToLong(SegmentVersion::version)
+                    .findFirst()
+                    .orElse(Long.MAX_VALUE);
+        });
     }
 
     /// Returns the number of its rows whose version is not in `selected`. It blocks if there may be any.

@@ -1,4 +1,6 @@
 package io.cinder.storage.key;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.error.CinderException;
 
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.segment.ResolutionStamp;
@@ -35,6 +37,7 @@ final class KeyView {
     KeyView(List<KeySegment> segments, long version, TransactionSet reverts, int epoch) {
         this.version = version;
         this.epoch = epoch;
+        checkErasuresHold(segments, version, epoch);
         VersionSet reverted = VersionSet.EMPTY;
         for (KeySegment segment : segments) {
             VersionSet found = segment.hasRows() ? segment.findRevertedVersions(reverts) : segment.getErasedReverts();
@@ -140,6 +143,27 @@ final class KeyView {
         VersionSet reverted = segment.getVersions().subtract(effective);
         if (!reverted.isEmpty()) {
             losers.add(new SegmentSelection(segment.getSegment(), reverted));
+        }
+    }
+
+    /// Throws if a recovery of the coordinators has discarded a load whose predecessors are already erased. Its version
+    /// is then missing, or belongs to a load of a later epoch. No merge removes that evidence, because it needs a view.
+    private static void checkErasuresHold(List<KeySegment> segments, long version, int epoch) {
+        for (KeySegment segment : segments) {
+            ResolutionStamp stamp = segment.getStamp();
+            if (stamp != null
+                    && stamp.epoch() < epoch
+                    && stamp.kind() == ResolutionStamp.Kind.ERASURE
+                    && (version < stamp.version()
+                            || segments.stream()
+                                    .anyMatch(other -> other.hasRows()
+                                            && other.getVersions().getMinVersion() <= stamp.version()
+                                            && other.findFirstVersionAfter(stamp.epoch()) <= stamp.version()))) {
+                throw new CinderException(
+                        ErrorCode.VERSION_NOT_AVAILABLE,
+                        "A recovery of the coordinators has lost loads up to version=%d of a key table, and the rows that they replaced are erased; restore the table, or truncate and load it again"
+                                .formatted(stamp.version()));
+            }
         }
     }
 

@@ -6,6 +6,10 @@ public final class SnapshotPositions {
 
     private SnapshotPositions() {}
 
+    public static int getEpoch(long position) {
+        return (int) (position >> LOG_INDEX_BITS);
+    }
+
     public static long computePosition(int epoch, long logIndex) {
         return ((long) epoch << LOG_INDEX_BITS) + logIndex;
     }

@@ -1,4 +1,7 @@
 package io.cinder.storage.key;
+import io.cinder.storage.segment.SnapshotPositions;
+import io.cinder.core.error.CinderException;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -127,6 +130,23 @@ class KeyViewTest {
         loads.removeLast();
         addLoad(schema, KeyShape.INTEGER, List.of(new Change(2, null, 30, false)));
         assertEquals(List.of(10L, 30L), readValues(new KeyView(segments, 2, TransactionSet.of(List.of()), EPOCH + 1)));
+    }
+
+    @Test
+    void refusesReadsIfARecoveryHasLostLoadsWhosePredecessorsAreErased() {
+        TableSchema schema = createSchema(KeyShape.INTEGER, /* hasSequence= */ false);
+        addLoad(schema, KeyShape.INTEGER, List.of(new Change(1, null, 10, false)));
+        addLoad(schema, KeyShape.INTEGER, List.of(new Change(1, null, 20, false)));
+        ByteBuffer erasure = ResolutionStamp.encodeErasure(schema, VersionSet.EMPTY, /* minSnapshot= */ 9, /* version= */ 2);
+        segments.set(0, new KeySegment(new SegmentSelection(Segment.open(SegmentSource.of(erasure)), VersionSet.of(1)), memory));
+        TransactionSet none = TransactionSet.of(List.of());
+        assertEquals(List.of(20L), readValues(new KeyView(segments, 2, none, EPOCH + 1)));
+
+        Segment lost = segments.removeLast().getSegment();
+        assertThrows(CinderException.class, () -> new KeyView(segments, 1, none, EPOCH + 1));
+        Segment reassigned = lost.bindVersion(2, new TransactionId(SnapshotPositions.computePosition(EPOCH + 1, 5)));
+        segments.add(new KeySegment(new SegmentSelection(reassigned, VersionSet.of(2)), memory));
+        assertThrows(CinderException.class, () -> new KeyView(segments, 2, none, EPOCH + 1));
     }
 
     @Test
