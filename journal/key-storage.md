@@ -66,7 +66,10 @@ The first two rounds also had the duplicate merges described below.
 
 At 100 million keys, a sum took 0.6 CPU-seconds, and 1.8 at a snapshot of 1,500 loads earlier. After a revert, the first measured one took
 1.5. After a restart, lookups were answered at once, and the vectors were complete after 22 s at a load average of 250. With a heap of
-150 MB, in which not all vectors fit, answers were the same and loads continued.
+150 MB, in which not all vectors fit, the count and the sum were the same, loads continued, and one scan took 50 s on that busy machine.
+
+`bench keys` then ran on three nodes with two disks each, 6 million keys and a history of 8 s. During its 10,000 changes a second, one node
+was killed and rebuilt from empty disks, and a fourth was added. All 301 answers were right.
 
 ## What each change gained
 
@@ -84,7 +87,11 @@ At 100 million keys, a sum took 0.6 CPU-seconds, and 1.8 at a snapshot of 1,500 
   work again. A tablet that is being read now resolves at once.
 - Running merges were tracked by the identity of their rowsets. A rowset whose small segment moved to another file was merged twice, and
   the hidden duplicates made scans of a large segment test every row's version. A profile showed it; no answer was wrong.
-- A backup whose snapshot a purge had erased retried forever. Seed 50 of the simulation found it.
+- A backup whose snapshot a purge had erased retried forever. The simulation found it.
+- Erasure took the start of the history as final, but a recovery of the coordinators can go back before it. In an independent test, one of
+  2,000 rows remained, without an error. The record of an erasure now has its epoch and version, and reads fail if that version was lost.
+- Neighbors merged only five at a time, so rowsets stopped at a fifth of their size limit. `KeyCompactionPolicyTest` showed that. With
+  uniform keys, its model of a 40-million-key tablet now has at most 44 rowsets in eight hours, and rewrites 8.4 rows for each change.
 
 ## Limits
 

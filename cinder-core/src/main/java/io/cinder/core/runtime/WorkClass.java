@@ -22,8 +22,7 @@ public enum WorkClass {
     /// Adding deltas to the totals of materialized views. Memory fills if it falls behind.
     VIEW,
     /// The work that keeps loads into key tables flowing: lookups in their indexes, many of which may wait for the
-    /// disk,
-    /// and short merges.
+    /// disk, and short merges.
     KEY_INDEX,
 
     /// Reading, encoding and merging the rows of file loads. It has the lowest priority.

@@ -9,8 +9,7 @@ import io.cinder.query.operator.Operator;
 import io.cinder.storage.segment.RowBitmap;
 
 /// Removes the superseded rows of a key table from a batch, by moving its last rows to their indexes. So the cost
-/// follows
-/// the hidden rows and not the remaining ones, whose order changes. One thread at a time.
+/// follows the hidden rows and not the remaining ones, whose order changes. One thread at a time.
 final class HiddenRowRemover {
     private final int[] targetRows = new int[Operator.BATCH_ROW_COUNT];
     private final int[] sourceRows = new int[Operator.BATCH_ROW_COUNT];

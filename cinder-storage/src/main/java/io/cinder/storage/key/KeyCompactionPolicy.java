@@ -15,8 +15,8 @@ import java.util.function.Predicate;
 ///
 /// No result exceeds `maxMergeBytes` with its history, because repair copies a rowset as a whole.
 final class KeyCompactionPolicy {
-    /// A tablet gains versions for as long as it exists, and a merge holds about 150 bytes for each that has rows. This
-    /// is half a million of them.
+    /// A tablet gains versions for as long as it exists, and a merge holds about 150 bytes for each that has rows.
+    /// This is half a million of them.
     static final int MAX_VERSION_TABLE_BYTES = 2 << 20;
 
     private static final double MAX_DEAD_ROW_FRACTION = 0.15;

@@ -60,7 +60,8 @@ final class KeyGroup {
         rowCount = 0;
     }
 
-    /// A hot key can have millions of rows in one load, so those that are visible at no version leave the group early.
+    /// A hot key can have millions of rows in one load, so those that are visible at no version leave the group
+    /// early.
     private void makeRoom(SupersededRows anyVector) {
         sweepRows(/* isComplete= */ false);
         if (rowCount >= rows.length / 2) {

@@ -69,8 +69,8 @@ final class KeyRewrites {
             }
         }
 
-        /// Winning tombstones stay for good, and their filler values widen the bounds of their blocks. So many of them
-        /// get a segment of their own, which scans skip.
+        /// Winning tombstones stay for good, and their filler values widen the bounds of their blocks. So many of
+        /// them get a segment of their own, which scans skip.
         private List<List<SegmentSelection>> separateTombstones() {
             List<SegmentSelection> upserts = new ArrayList<>();
             List<SegmentSelection> tombstones = new ArrayList<>();
@@ -126,8 +126,8 @@ final class KeyRewrites {
         output.mergeRows(selections, null);
     }
 
-    /// Drops the history segments that no snapshot and no revert needs. It returns false, and writes nothing, if there
-    /// are none.
+    /// Drops the history segments that no snapshot and no revert needs. It returns false, and writes nothing, if
+    /// there are none.
     static boolean expireHistory(KeyRowset input, History history, KeyRowsetWriter output) throws IOException {
         List<SegmentHandle> kept = new ArrayList<>();
         for (SegmentHandle handle : input.handles()) {
@@ -135,7 +135,8 @@ final class KeyRewrites {
             if (history.startView().isHistory(segment) && history.currentView().isHistory(segment)) {
                 output.recordErasure(
                         segment.getVersions().intersect(history.startView().getRevertedVersions()),
-                        history.startPosition(), history.startView().getVersion());
+                        history.startPosition(),
+                        history.startView().getVersion());
             } else {
                 kept.add(handle);
             }
@@ -149,8 +150,8 @@ final class KeyRewrites {
         return true;
     }
 
-    /// Erases every row that no snapshot and no revert needs, and the values of dropped columns. It returns false, and
-    /// writes nothing, if there are none.
+    /// Erases every row that no snapshot and no revert needs, and the values of dropped columns. It returns false,
+    /// and writes nothing, if there are none.
     static boolean purgeRows(KeyRowset input, History history, KeyRowsetWriter output, Runnable checkActive)
             throws IOException {
         // A load that was reverted since the start keeps all its rows, and supersedes none.
@@ -177,7 +178,10 @@ final class KeyRewrites {
                     && !segment.getSegment().hasDroppedColumn(output.getSchema())) {
                 unchanged.add(handle);
             } else {
-                output.recordErasure(segment.getVersions().intersect(reverted), history.startPosition(), history.startView().getVersion());
+                output.recordErasure(
+                        segment.getVersions().intersect(reverted),
+                        history.startPosition(),
+                        history.startView().getVersion());
                 output.mergeRows(retained, segment.getStamp());
             }
         }

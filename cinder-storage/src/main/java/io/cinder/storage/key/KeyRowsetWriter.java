@@ -1,4 +1,5 @@
 package io.cinder.storage.key;
+
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.memory.MemoryPool;
@@ -58,7 +59,10 @@ final class KeyRowsetWriter {
         KeySegment segment = handle.openSegment();
         StoredSegment stored = handle.getStored();
         if (segment.getRowCount() == 0) {
-            recordErasure(segment.getErasedReverts(), segment.getSegment().getMinSnapshot(), requireNonNull(segment.getStamp()).version());
+            recordErasure(
+                    segment.getErasedReverts(),
+                    segment.getSegment().getMinSnapshot(),
+                    requireNonNull(segment.getStamp()).version());
         } else if (segment.countRowsOutside(segment.getVersions()) > 0) {
             mergeRows(List.of(new SegmentSelection(segment.getSegment(), segment.getVersions())), segment.getStamp());
         } else {
@@ -98,7 +102,8 @@ final class KeyRowsetWriter {
 
     Rowset finishRowset(VersionSet versions) throws IOException {
         if (minSnapshot > 0 || segments.isEmpty()) {
-            segments.add(writer.finishSegment(ResolutionStamp.encodeErasure(schema, erasedReverts, minSnapshot, minSnapshotVersion)));
+            segments.add(writer.finishSegment(
+                    ResolutionStamp.encodeErasure(schema, erasedReverts, minSnapshot, minSnapshotVersion)));
         }
         writer.syncSegments();
         return new Rowset(versions, null, segments).withUnmergeable(isUnmergeable);

@@ -1,7 +1,4 @@
 package io.cinder.storage.key;
-import io.cinder.storage.segment.SnapshotPositions;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 import com.google.common.collect.Range;
 import io.cinder.core.error.CinderException;
@@ -15,8 +12,11 @@ import io.cinder.storage.segment.ResolutionStamp;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.SegmentVersion;
+import io.cinder.storage.segment.SnapshotPositions;
 import io.cinder.storage.segment.VersionSet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +135,8 @@ final class KeySegment implements AutoCloseable {
         return hasReadFailure;
     }
 
-    /// Returns the versions of its rows that `reverts` contains. It blocks, unless the previous call had that instance.
+    /// Returns the versions of its rows that `reverts` contains. It blocks, unless the previous call had that
+    /// instance.
     VersionSet findRevertedVersions(TransactionSet reverts) {
         if (reverts.bounds().length == 0 || !hasRows()) {
             return VersionSet.EMPTY;
@@ -148,7 +149,8 @@ final class KeySegment implements AutoCloseable {
         return last.versions();
     }
 
-    /// Returns the first of its versions that was assigned after `epoch`, or the maximum. It blocks at the first call.
+    /// Returns the first of its versions that was assigned after `epoch`, or the maximum. It blocks at the first
+    /// call.
     long findFirstVersionAfter(int epoch) {
         return firstVersionsByEpoch.computeIfAbsent(epoch, _ -> {
             // The transaction IDs of an epoch start where its snapshot positions do.

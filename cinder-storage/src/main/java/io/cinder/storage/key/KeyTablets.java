@@ -121,8 +121,8 @@ public final class KeyTablets {
         return replacer.getWrittenRowCount();
     }
 
-    /// Erases the superseded and reverted rows and the dropped columns of a replica of a key table, and returns whether
-    /// it had any.
+    /// Erases the superseded and reverted rows and the dropped columns of a replica of a key table, and returns
+    /// whether it had any.
     ///
     /// @param beforeErasure runs before each rowset is replaced
     /// @param checkActive runs in workers, and throws `TIMEOUT` to end the erasure

@@ -1,7 +1,7 @@
 package io.cinder.storage.key;
-import io.cinder.core.error.ErrorCode;
-import io.cinder.core.error.CinderException;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.segment.ResolutionStamp;
 import io.cinder.storage.segment.RowBitmap;
@@ -126,8 +126,7 @@ final class KeyView {
     }
 
     /// Adds the rows of `segment` that win their keys to `winners`, and the superseded and reverted ones to `losers`.
-    /// It
-    /// blocks.
+    /// It blocks.
     ///
     /// @param segment has no version above the view's
     void splitRows(KeySegment segment, List<SegmentSelection> winners, List<SegmentSelection> losers) {
@@ -146,8 +145,9 @@ final class KeyView {
         }
     }
 
-    /// Throws if a recovery of the coordinators has discarded a load whose predecessors are already erased. Its version
-    /// is then missing, or belongs to a load of a later epoch. No merge removes that evidence, because it needs a view.
+    /// Throws if a recovery of the coordinators has discarded a load whose predecessors are already erased. Its
+    /// version is then missing, or belongs to a load of a later epoch. No merge removes that evidence, because it
+    /// needs a view.
     private static void checkErasuresHold(List<KeySegment> segments, long version, int epoch) {
         for (KeySegment segment : segments) {
             ResolutionStamp stamp = segment.getStamp();

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/// Brings the delete vectors of a tablet to the version of a view, after loads, merges, repairs, reverts or a restart.
-/// It blocks; one thread at a time, and one pass of a tablet at a time.
+/// Brings the delete vectors of a tablet to the version of a view, after loads, merges, repairs, reverts or a
+/// restart. It blocks; one thread at a time, and one pass of a tablet at a time.
 ///
-/// A first join lets the vectors of new merged or repaired segments catch up with the others. A second one applies the
-/// new loads, and stops each lookup at the previous winner.
+/// A first join lets the vectors of new merged or repaired segments catch up with the others. A second one applies
+/// the new loads, and stops each lookup at the previous winner.
 final class ResolutionPass {
     private final List<JoinPlan.Member> segments = new ArrayList<>();
     private final Queue<Long> targetVersions = new ArrayDeque<>();

@@ -4,8 +4,8 @@ import io.cinder.core.batch.Words;
 
 /// A Bloom filter of the keys of one row group. Immutable and thread-safe.
 ///
-/// It is a sequence of 64-bit words, with 12 bits for each row. A key sets five bits of one word, so a test misses the
-/// CPU cache once. About 1% of absent keys pass it.
+/// It is a sequence of 64-bit words, with 12 bits for each row. A key sets five bits of one word, so a test misses
+/// the CPU cache once. About 1% of absent keys pass it.
 public final class KeyFilter {
     private static final int BITS_PER_ROW = 12;
 

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 ///                 positions:Integers checksum:int32
 ///     Integers := min:svarint width:byte (offsetFromMin:byte{width}){count}
 ///
-/// The bitmap marks NULL sequences. A table without a sequence column has only zeros for it, and so does a load segment
-/// for its versions.
+/// The bitmap marks NULL sequences. A table without a sequence column has only zeros for it, and so does a load
+/// segment for its versions.
 public final class KeyPage {
     public static final int ROW_COUNT = 128;
 

@@ -21,9 +21,9 @@ public record ResolutionStamp(Kind kind, int epoch, long version, VersionSet rev
         /// Each row is superseded at the version, or reverted.
         HISTORY,
 
-        /// The segment has no rows, and stands for erased rows of its rowset. The epoch and the version are those of the
-        /// start of the history. `revertedVersions` are the reverted loads with erased rows, which stay reverted after
-        /// the coordinators have forgotten them.
+        /// The segment has no rows, and stands for erased rows of its rowset. The epoch and the version
+        /// are those of the start of the history. `revertedVersions` are the reverted loads with erased
+        /// rows, which stay reverted after the coordinators have forgotten them.
         ERASURE
     }
 
@@ -31,11 +31,13 @@ public record ResolutionStamp(Kind kind, int epoch, long version, VersionSet rev
     ///
     /// @param minSnapshot see [Segment#getMinSnapshot]
     /// @param version that of the tablet at `minSnapshot`
-    public static ByteBuffer encodeErasure(TableSchema schema, VersionSet revertedVersions, long minSnapshot, long version) {
+    public static ByteBuffer encodeErasure(
+            TableSchema schema, VersionSet revertedVersions, long minSnapshot, long version) {
         var output = new ByteWriter();
         var writer = new SegmentWriter(output);
         writer.startSegment();
-        new ResolutionStamp(Kind.ERASURE, SnapshotPositions.getEpoch(minSnapshot), version, revertedVersions).addSection(writer);
+        new ResolutionStamp(Kind.ERASURE, SnapshotPositions.getEpoch(minSnapshot), version, revertedVersions)
+                .addSection(writer);
         writer.finishSegment(schema, schema.columns(), List.of(), minSnapshot);
         return output.getContents();
     }

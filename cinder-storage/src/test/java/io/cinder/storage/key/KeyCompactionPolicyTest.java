@@ -1,17 +1,17 @@
 package io.cinder.storage.key;
-import java.time.Duration;
-import io.cinder.storage.segment.VersionSet;
-import io.cinder.core.id.TransactionId;
-import org.junit.jupiter.api.Test;
-import io.cinder.storage.file.StoredSegment;
-import io.cinder.storage.replica.Rowset;
-import java.util.List;
-import io.cinder.storage.compaction.CompactionConfig;
-import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.core.id.TransactionId;
+import io.cinder.storage.compaction.CompactionConfig;
+import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.key.SegmentHandle.KeyRowset;
+import io.cinder.storage.replica.Rowset;
+import io.cinder.storage.segment.VersionSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /// Runs the policy on a model of one tablet, whose changes replace uniformly chosen keys.
 class KeyCompactionPolicyTest {
@@ -20,8 +20,8 @@ class KeyCompactionPolicyTest {
     private static final long KEY_COUNT = 40_000_000;
 
     /// The default of a node with a heap of 2 GiB or more.
-    private static final CompactionConfig CONFIG =
-            new CompactionConfig(64, 20, 150, Duration.ofSeconds(2), 256 << 10, 8 << 20, 256, 128, 1 << 30, 1 << 28, Duration.ZERO);
+    private static final CompactionConfig CONFIG = new CompactionConfig(
+            64, 20, 150, Duration.ofSeconds(2), 256 << 10, 8 << 20, 256, 128, 1 << 30, 1 << 28, Duration.ZERO);
 
     private final KeyCompactionPolicy policy = new KeyCompactionPolicy(CONFIG);
     private final List<ModelRowset> rowsets = new ArrayList<>();
@@ -44,7 +44,13 @@ class KeyCompactionPolicyTest {
 
         RowsetSummary summarize() {
             return new RowsetSummary(
-                    new KeyRowset(rowset, List.of()), 1, rowCount * ROW_BYTES, rowCount, rowCount - (long) liveRowCount, 0, Long.MAX_VALUE);
+                    new KeyRowset(rowset, List.of()),
+                    1,
+                    rowCount * ROW_BYTES,
+                    rowCount,
+                    rowCount - (long) liveRowCount,
+                    0,
+                    Long.MAX_VALUE);
         }
     }
 
@@ -60,7 +66,8 @@ class KeyCompactionPolicyTest {
             rowsets.forEach(rowset -> rowset.liveRowCount *= 1 - (double) LOAD_ROW_COUNT / KEY_COUNT);
             rowsets.add(new ModelRowset(LOAD_ROW_COUNT, 0, /* isLoad= */ true));
             writtenRowCount += runDueMerges();
-            assertThat(rowsets.stream().mapToLong(rowset -> rowset.rowCount).sum()).isLessThan((long) (1.2 * KEY_COUNT));
+            assertThat(rowsets.stream().mapToLong(rowset -> rowset.rowCount).sum())
+                    .isLessThan((long) (1.2 * KEY_COUNT));
             maxRowsetCount = Math.max(maxRowsetCount, rowsets.size());
         }
         assertThat(maxRowsetCount).isLessThan(64);
@@ -71,7 +78,8 @@ class KeyCompactionPolicyTest {
     private long runDueMerges() {
         long writtenRowCount = 0;
         while (true) {
-            List<RowsetSummary> summaries = rowsets.stream().map(ModelRowset::summarize).toList();
+            List<RowsetSummary> summaries =
+                    rowsets.stream().map(ModelRowset::summarize).toList();
             List<RowsetSummary> inputs = policy.selectInputs(new KeyCompactionPolicy.Situation(
                     summaries, _ -> true, /* isIdle= */ false, /* isUrgent= */ false, Long.MAX_VALUE));
             if (inputs.isEmpty()) {
@@ -79,11 +87,18 @@ class KeyCompactionPolicyTest {
             }
             int start = summaries.indexOf(inputs.getFirst());
             List<ModelRowset> merged = rowsets.subList(start, start + inputs.size());
-            double liveRowCount = merged.stream().mapToDouble(rowset -> rowset.liveRowCount).sum();
+            double liveRowCount =
+                    merged.stream().mapToDouble(rowset -> rowset.liveRowCount).sum();
             long rowCount = merged.stream().mapToLong(rowset -> rowset.rowCount).sum();
-            long historyRowCount = merged.stream().mapToLong(rowset -> rowset.historyRowCount).sum();
+            long historyRowCount =
+                    merged.stream().mapToLong(rowset -> rowset.historyRowCount).sum();
             merged.clear();
-            rowsets.add(start, new ModelRowset(liveRowCount, historyRowCount + rowCount - (long) Math.ceil(liveRowCount), /* isLoad= */ false));
+            rowsets.add(
+                    start,
+                    new ModelRowset(
+                            liveRowCount,
+                            historyRowCount + rowCount - (long) Math.ceil(liveRowCount),
+                            /* isLoad= */ false));
             writtenRowCount += rowCount;
         }
     }

@@ -1,14 +1,13 @@
 package io.cinder.storage.key;
-import io.cinder.storage.segment.SnapshotPositions;
-import io.cinder.core.error.CinderException;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.LongVector;
+import io.cinder.core.error.CinderException;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.schema.Column;
@@ -23,6 +22,7 @@ import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentMerger;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.SegmentSource;
+import io.cinder.storage.segment.SnapshotPositions;
 import io.cinder.storage.segment.VersionSet;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -137,8 +137,12 @@ class KeyViewTest {
         TableSchema schema = createSchema(KeyShape.INTEGER, /* hasSequence= */ false);
         addLoad(schema, KeyShape.INTEGER, List.of(new Change(1, null, 10, false)));
         addLoad(schema, KeyShape.INTEGER, List.of(new Change(1, null, 20, false)));
-        ByteBuffer erasure = ResolutionStamp.encodeErasure(schema, VersionSet.EMPTY, /* minSnapshot= */ 9, /* version= */ 2);
-        segments.set(0, new KeySegment(new SegmentSelection(Segment.open(SegmentSource.of(erasure)), VersionSet.of(1)), memory));
+        ByteBuffer erasure =
+                ResolutionStamp.encodeErasure(schema, VersionSet.EMPTY, /* minSnapshot= */ 9, /* version= */ 2);
+        segments.set(
+                0,
+                new KeySegment(
+                        new SegmentSelection(Segment.open(SegmentSource.of(erasure)), VersionSet.of(1)), memory));
         TransactionSet none = TransactionSet.of(List.of());
         assertEquals(List.of(20L), readValues(new KeyView(segments, 2, none, EPOCH + 1)));
 
