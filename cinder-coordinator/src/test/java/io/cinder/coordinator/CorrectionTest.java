@@ -159,14 +159,27 @@ class CorrectionTest {
     @Test
     void acceptsRemovalsUpToTheSizeThatLevel2Accepts() {
         startAtLevel3();
+        record Level2Column(
+                int id,
+                String name,
+                DataType type,
+                boolean nullable,
+                @Nullable String defaultValue) {}
+        record Level2Predicate(List<Level2Column> columns, byte[] expression) {}
         record Level2Removal(
-                TransactionSet transactions, @Nullable RowPredicate predicate) {}
+                TransactionSet transactions, @Nullable Level2Predicate predicate) {}
         cluster.commitLoad(table, "first", 0);
         int conditionBytes = 100_000;
         cluster.call(createDelete(null, "a".repeat(conditionBytes)));
         RowRemoval first = Iterables.getOnlyElement(cluster.resolveRemovals(cluster.readTable(table)));
+        List<Level2Column> columns = first.predicate().columns().stream()
+                .map(column -> new Level2Column(
+                        column.id(), column.name(), column.type(), column.nullable(), column.defaultValue()))
+                .toList();
         int overheadBytes = RecordCodec.of(Level2Removal.class)
-                        .encode(new Level2Removal(first.transactions(), first.predicate()))
+                        .encode(new Level2Removal(
+                                first.transactions(),
+                                new Level2Predicate(columns, first.predicate().expression())))
                         .length
                 - conditionBytes;
         int freeBytes = DeleteRows.MAX_REMOVAL_BYTES - conditionBytes - 2 * overheadBytes;

@@ -300,7 +300,8 @@ class KafkaEventLogTest {
     @ParameterizedTest
     @ValueSource(strings = {"gzip", "lz4", "snappy", "zstd", "none"})
     void readsValuesBetweenKeysAndHeaders(String compression) throws Exception {
-        try (var topic = new TopicReader("headers-" + compression);
+        // The broker would otherwise delete records with these timestamps at its next check.
+        try (var topic = new TopicReader("headers-" + compression, 1, Map.of("retention.ms", "-1"));
                 KafkaProducer<String, String> producer =
                         broker.createProducer(Map.of("compression.type", compression, "linger.ms", 1_000))) {
             List<Header> headers = List.of(new RecordHeader("trace", new byte[70_000]));
