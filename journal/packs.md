@@ -61,8 +61,8 @@ they have paid for the merge. A transposed index would save those reads, but not
 By estimate it would only equal the merged layout.
 
 **Wrong guess:** that the claims of ordinary merges would also divide a pass among the replicas. On 24 nodes they merged each row 1.26
-to 1.35 times. Now the replica that starts a pass keeps it. That gives 1.00 on four nodes, but still 1.09 to 1.33 on 24, where the passes
-also last 20 s longer. So some peers wait out the claim and then merge by themselves. The cause is not known.
+to 1.35 times. Now the replica that starts a pass keeps it. That gives 1.00 on four and eight nodes, but still 1.09 to 1.33 on 24, where the passes
+also last 20 s longer. Some peers probably wait out the claim and then merge by themselves; the cause is not known.
 
 ## Against 0.3.0
 
@@ -119,5 +119,5 @@ A push of 1 MB with rows in 400 partitions cost 106 ms against 43 without, on a 
 of 1,200 replicas: 31 in the event loops, 18 in merges and their copies, and the rest in the log, the encoder and GC. The profile is
 flat, and mostly cache misses in maps. Two needless scans, of a replica's rowsets and of a table's tablets, had 7.5 ms, and are removed.
 
-**The target of 1.5 is still missed.** It leaves under 20 µs for a partition with all its replicas, so late rows would have to share one tablet.
+**The target of 1.5 is still missed:** a later run gave 79 against 35 ms, or 2.2 times, of which compilers inflate both. The target leaves under 20 µs for a partition with all its replicas, so late rows would have to share one tablet.
 Dropping, truncating and expiring a partition, views and backups all rely on a tablet having the rows of only one.
