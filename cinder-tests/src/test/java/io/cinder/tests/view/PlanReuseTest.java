@@ -96,6 +96,18 @@ class PlanReuseTest {
     }
 
     @Test
+    void readsTableWhileViewAppliesRemoval() {
+        for (int store = 1; store <= 4; store++) {
+            database.waitUntilComplete();
+            waitUntilReused(TOTAL + store);
+
+            database.executeSql("DELETE FROM sales WHERE sku = 'a' AND store = " + store);
+
+            compareQuery(TOTAL + store, "");
+        }
+    }
+
+    @Test
     void readsCurrentTimeAndSessionInEachQuery() {
         String local = "SELECT FROM_UNIXTIME(id) FROM sales WHERE id = 1";
         waitUntilReused(local);
