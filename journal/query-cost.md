@@ -44,8 +44,6 @@ only if its result is large, a scan fails, or it is cancelled. A connection's pa
 A second step removed streams and range sets from the path, and the merge of groups that one replica has already completed. Those were a fifth
 of the remaining profile. They were not timed by themselves.
 
-@RESULTS@
-
 ## What stands in the way
 
 A query still wakes three threads six times, and each wake-up runs with cold caches. Two changes could leave one thread and three wake-ups:
@@ -80,7 +78,7 @@ These are five runs, whose answers were not checked; none failed.
 The target is 100 ms, and twice the healthy value in a restart. The likely cause is that the other replica has no summaries of the
 stores that it takes over; that was not isolated. On 240 nodes, one replica has 3% of the scans.
 
-**Short scheduler slices lost** (@SLICES@). In a small C program beside busy threads, a slice of 0.7 ms halved the wait of a thread that wakes.
+**Short scheduler slices lost** (5b76fd94, removed by e595a5ae). In a small C program beside busy threads, a slice of 0.7 ms halved the wait of a thread that wakes.
 For the event loops and scan threads, p90 was 12.7 to 14.9 ms against 13.9 and 15.7, at 4% more CPU time. Those nodes were only a quarter busy.
 An earlier trial also gave the loop of the scans the normal priority. It overloaded the views, and showed only that pushes were no better off.
 
@@ -97,4 +95,20 @@ The first queries that fall back have an unknown cost, and are admitted until ba
 A lookup by hash key now goes to few nodes that together hold all tablets: 78 instead of 228 for 240 tablets placed at random. Its CPU time
 was not measured. A lighter request, which a node answers without opening a snapshot, is not built.
 
-@CLICKHOUSE@
+## ClickHouse
+
+`cinder compare dashboards --total-size 1GB` ran twice on four cores of a machine that was oversubscribed about four times. ClickHouse 26.7 ran as a
+library, and Cinder as seven processes, whose compilers had not finished. All 500 compared answers agreed.
+
+| Queries per CPU-second, settled | First run | Second |
+|---|--:|--:|
+| Cinder | 218 | 201 |
+| `SummingMergeTree` views | 92 | 94 |
+| Projections | 61 | |
+
+That is 2.1 to 2.4 times the better setup, against a target of 2. **It needs a quiet machine before it is published.** In a separate trial on 4 million rows in one
+part, ClickHouse took 8.1 ms per query, and 4.8 ms without its condition cache and `PREWHERE` and with its uncompressed cache, which would be on a par.
+The command has those settings. Granules of 256, 1,024 and 8,192 rows took 8.9, 8.1 and 9.7 ms.
+
+The command first subtracted the CPU time of the loads from that of the second phase. ClickHouse's loads took nearly all of it, and one result was
+negative, so the loads now count.

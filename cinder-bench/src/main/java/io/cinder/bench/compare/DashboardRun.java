@@ -6,7 +6,6 @@ import io.cinder.bench.workload.RequestSample;
 import io.cinder.bench.workload.RequestSamples;
 import io.cinder.bench.workload.SalesGenerator;
 import io.cinder.tools.support.TaskGroup;
-import io.cinder.tools.support.Waits;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -36,7 +35,7 @@ record DashboardRun(Engine engine, DashboardSetup setup, Workload workload, Batc
     private static final double TOP_PRODUCTS_SHARE = 0.9;
 
     /// @param answers to the same queries on each engine, before the second phase
-    /// @param liveQueriesPerCpuSecond without the CPU time that the loads take alone
+    /// @param liveQueriesPerCpuSecond with the CPU time of the loads
     /// @param trivialQueryCpuMs of `SELECT 1`
     record Result(
             double queriesPerCpuSecond,
@@ -45,7 +44,7 @@ record DashboardRun(Engine engine, DashboardSetup setup, Workload workload, Batc
             double trivialQueryCpuMs,
             List<String> answers) {}
 
-    private record Phase(double cpuSeconds, RequestSamples queries, int queryCount, int loadCount) {}
+    private record Phase(double cpuSeconds, RequestSamples queries, int queryCount) {}
 
     Result measure(Duration warmup, Duration duration) {
         engine.createTable(DashboardSetup.TABLE, workload.shape());
@@ -64,11 +63,9 @@ record DashboardRun(Engine engine, DashboardSetup setup, Workload workload, Batc
         Phase trivial = runPhase(duration.dividedBy(4), () -> "SELECT 1", null);
         var _ = runPhase(warmup, dashboards, "warmup");
         Phase live = runPhase(duration, dashboards, "live");
-        Phase loads = runPhase(duration, null, "alone");
-        double loadSeconds = loads.cpuSeconds() * live.loadCount() / loads.loadCount();
         return new Result(
                 settled.queryCount() / settled.cpuSeconds(),
-                live.queryCount() / (live.cpuSeconds() - loadSeconds),
+                live.queryCount() / live.cpuSeconds(),
                 live.queries().getPercentileMillis(50),
                 1e3 * trivial.cpuSeconds() / trivial.queryCount(),
                 answers);
@@ -97,9 +94,8 @@ record DashboardRun(Engine engine, DashboardSetup setup, Workload workload, Batc
 
     /// The first client also loads the batches that are due, because a peer takes one statement at a time.
     ///
-    /// @param drawSql null for no queries
     /// @param labelPrefix null for no loads
-    private Phase runPhase(Duration duration, @Nullable Supplier<String> drawSql, @Nullable String labelPrefix) {
+    private Phase runPhase(Duration duration, Supplier<String> drawSql, @Nullable String labelPrefix) {
         Queue<RequestSample> samples = new ConcurrentLinkedQueue<>();
         var loadCount = new AtomicInteger();
         double startSeconds = engine.measureUsage().cpuSeconds();
@@ -110,10 +106,8 @@ record DashboardRun(Engine engine, DashboardSetup setup, Workload workload, Batc
                     int index = loadCount.getAndIncrement();
                     engine.loadBatch(
                             workload, DashboardSetup.TABLE, labelPrefix + "-" + index, liveFiles.getFile(index));
-                } else if (drawSql != null) {
-                    samples.add(engine.timeStatement(drawSql.get()));
                 } else {
-                    Waits.sleepFor(LOAD_INTERVAL.dividedBy(10));
+                    samples.add(engine.timeStatement(drawSql.get()));
                 }
             }
         };
@@ -123,7 +117,6 @@ record DashboardRun(Engine engine, DashboardSetup setup, Workload workload, Batc
         return new Phase(
                 engine.measureUsage().cpuSeconds() - startSeconds,
                 new RequestSamples(List.copyOf(samples)),
-                samples.size(),
-                loadCount.get());
+                samples.size());
     }
 }
