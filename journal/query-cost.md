@@ -44,6 +44,17 @@ only if its result is large, a scan fails, or it is cancelled. A connection's pa
 A second step removed streams and range sets from the path, and the merge of groups that one replica has already completed. Those were a fifth
 of the remaining profile. They were not timed by themselves.
 
+The result (ec66fb16) ran once, on four contended cores with 400 MB of sales, random stores and periods, and five pushes a second. The cost of the
+pushes is subtracted, and that of the compilers is left out.
+
+| CPU ms per query | Receiving node | Coordinators | Replicas |
+|---|--:|--:|--:|
+| HTTP, 500 a second | 0.80 | 0.40 | 0.56 |
+| MySQL protocol, 500 a second | 0.97 | 0.41 | 1.02 |
+| HTTP, 20 a second | **1.48** | Below the noise of the pushes | The same |
+| MySQL protocol, 20 a second | **1.58** | The same | The same |
+| HTTP, 20 a second, after only 120 queries | **6.5** | | |
+
 ## What stands in the way
 
 A query still wakes three threads six times, and each wake-up runs with cold caches. Two changes could leave one thread and three wake-ups:
