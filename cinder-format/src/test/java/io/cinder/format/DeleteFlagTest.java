@@ -80,6 +80,20 @@ class DeleteFlagTest {
         assertThat(arrayInput.rows()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"json_root=$.after | \\u0064", "jsonpaths=[\"$.after.c0\",\"$.after.c1\"] | \\u0074"})
+    void rejectsAnEscapedOp(String option, String deletedValue) {
+        String record = "{\"after\":{\"c0\":1,\"c1\":2},\"op\":\"%s\"}\n";
+
+        ParsedInput input = parse(
+                createPlan(COLUMNS, "format=json", option), record.formatted("\\u0063") + record.formatted(deletedValue));
+
+        assertThat(input.rows()).hasSize(1);
+        assertThat(input.formatOnlyRejection()).contains("line 2", "deletes are not supported");
+    }
+
     @Test
     void ignoresOpBesideARootThatIsNoEnvelope() {
         InputPlan plan = createPlan(COLUMNS, "format=json", "json_root=$.data");

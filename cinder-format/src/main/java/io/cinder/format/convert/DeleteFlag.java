@@ -51,6 +51,10 @@ public enum DeleteFlag {
     /// No deletion: 0, and Debezium's create, read and update.
     private static final String KEPT_OPERATIONS = "0cru";
 
+    private static final int UNICODE_ESCAPE_LENGTH = 6;
+    /// `d` and `t` as escape sequences of JSON.
+    private static final List<String> ESCAPED_DELETIONS = List.of("\\u0064", "\\u0074");
+
     private static final List<byte[]> KEPT_WORDS = Stream.of("", "0", "f", "false", "insert", "\\n")
             .map(word -> word.getBytes(ISO_8859_1))
             .toList();
@@ -111,7 +115,10 @@ public enum DeleteFlag {
             case CONNECTOR ->
                 end != start + 1 || !(keepsChangeEvents ? isKeptOperation(buffer[start]) : buffer[start] == '0');
             case CHANGE_CAPTURE -> end != FieldTable.NULL && !isKeptWord(buffer, start, end);
-            case ENVELOPE -> end == start + 1 && (buffer[start] == 'd' || buffer[start] == 't');
+            case ENVELOPE -> end == start + 1
+                    ? buffer[start] == 'd' || buffer[start] == 't'
+                    : -end == start + UNICODE_ESCAPE_LENGTH
+                            && ESCAPED_DELETIONS.contains(new String(buffer, start, UNICODE_ESCAPE_LENGTH, ISO_8859_1));
         };
     }
 
