@@ -88,7 +88,8 @@ class DeleteFlagTest {
         String record = "{\"after\":{\"c0\":1,\"c1\":2},\"op\":\"%s\"}\n";
 
         ParsedInput input = parse(
-                createPlan(COLUMNS, "format=json", option), record.formatted("\\u0063") + record.formatted(deletedValue));
+                createPlan(COLUMNS, "format=json", option),
+                record.formatted("\\u0063") + record.formatted(deletedValue));
 
         assertThat(input.rows()).hasSize(1);
         assertThat(input.formatOnlyRejection()).contains("line 2", "deletes are not supported");

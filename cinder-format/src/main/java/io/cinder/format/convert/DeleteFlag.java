@@ -115,10 +115,12 @@ public enum DeleteFlag {
             case CONNECTOR ->
                 end != start + 1 || !(keepsChangeEvents ? isKeptOperation(buffer[start]) : buffer[start] == '0');
             case CHANGE_CAPTURE -> end != FieldTable.NULL && !isKeptWord(buffer, start, end);
-            case ENVELOPE -> end == start + 1
-                    ? buffer[start] == 'd' || buffer[start] == 't'
-                    : -end == start + UNICODE_ESCAPE_LENGTH
-                            && ESCAPED_DELETIONS.contains(new String(buffer, start, UNICODE_ESCAPE_LENGTH, ISO_8859_1));
+            case ENVELOPE ->
+                end == start + 1
+                        ? buffer[start] == 'd' || buffer[start] == 't'
+                        : -end == start + UNICODE_ESCAPE_LENGTH
+                                && ESCAPED_DELETIONS.contains(
+                                        new String(buffer, start, UNICODE_ESCAPE_LENGTH, ISO_8859_1));
         };
     }
 

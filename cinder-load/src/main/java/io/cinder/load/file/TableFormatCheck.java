@@ -11,9 +11,12 @@ import java.util.regex.Pattern;
 /// that updates and deletes have replaced, and only its metadata tells them apart. One thread uses it.
 final class TableFormatCheck {
     private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[*?\\[\\\\]");
+    private static final Pattern PARTITION_VALUE = Pattern.compile("=[^/]*");
 
     private final FileSource source;
     private final Set<String> checkedDirectories = new HashSet<>();
+    /// The checked directories without the values of their `name=value` parts.
+    private final Set<String> checkedLayouts = new HashSet<>();
 
     TableFormatCheck(FileSource source) {
         this.source = source;
@@ -29,7 +32,8 @@ final class TableFormatCheck {
             }
             int parentEnd = directory.lastIndexOf('/');
             String name = directory.substring(parentEnd + 1);
-            if (!name.contains("=")) {
+            // A check takes two listings, so of a job's thousands of partition directories, one per layout gets it.
+            if (checkedLayouts.add(PARTITION_VALUE.matcher(directory).replaceAll("=")) || !name.contains("=")) {
                 checkMarker(uri, "a Delta Lake", directory, "_delta_log/*");
                 checkMarker(uri, "a Hudi", directory, ".hoodie/hoodie.properties");
             }

@@ -135,6 +135,8 @@ class FileLoadPlanTest {
         "_delta_log/00.json, a.parquet, Delta Lake",
         "_delta_log/00.json, day=1/city=x/a.parquet, Delta Lake",
         "_delta_log/00.json, xYz/a.parquet, Delta Lake",
+        "env=prod/_delta_log/00.json, env=prod/day=1/a.parquet, Delta Lake",
+        "env=prod/.hoodie/hoodie.properties, env=prod/a.parquet, Hudi",
         "metadata/v1.metadata.json, data/day=1/a.parquet, Iceberg",
         ".hoodie/hoodie.properties, 2027/01/a.parquet, Hudi"
     })
