@@ -17,6 +17,7 @@ import io.cinder.query.operator.Operator;
 import io.cinder.query.routing.InterruptedResultException;
 import io.cinder.query.view.ViewRewriter;
 import io.cinder.sql.expression.Vectors;
+import io.cinder.sql.planner.PlanningBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,6 +116,9 @@ final class RunningQuery implements QueryResult {
         resources.setIdle(false);
         try {
             return resources.getDeadline().<@Nullable ColumnBatch>runStep(this::computeBatch);
+        } catch (StackOverflowError overflow) {
+            // The planner can accept a depth that overflows here, because its compiled frames are smaller.
+            throw PlanningBudget.createNestingError(overflow);
         } finally {
             resources.setIdle(true);
         }
@@ -159,7 +163,7 @@ final class RunningQuery implements QueryResult {
     private boolean tryStep(BooleanSupplier step) {
         try {
             return step.getAsBoolean();
-        } catch (CinderException failure) {
+        } catch (CinderException | StackOverflowError failure) {
             startedRoot = () -> {
                 throw failure;
             };
