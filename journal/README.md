@@ -9,6 +9,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The user's day on 240 machines, after the redesigns](240-machines.md)
 - [Baseline](baseline.md)
 - [Generating and checking the benchmark's data](benchmark-generator.md)
+- [Benchmarks of releases 0.1.0 to 0.3.0](benchmarks-of-earlier-releases.md)
+- [Black Friday's rates on real machines](black-friday-rates.md)
 - [Live latency during a reconnect burst](burst-latency.md)
 - [CPU time of a whole cluster](cluster-cpu.md)
 - [Checking every answer from several client machines](distributed-benchmark.md)
@@ -27,10 +29,11 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 ## Materialized views and key tables
 
-- [Materialized views](materialized-views.md)
-- [Merges that combine rows](merge-rule.md)
 - [Storage of key tables](key-storage.md)
 - [Loads, deletes and column changes of key tables](key-table-loads.md)
+- [Materialized views](materialized-views.md)
+- [Merges that combine rows](merge-rule.md)
+- [View deltas in memory](view-buffers.md)
 
 ## Queries and SQL
 
@@ -41,6 +44,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Cursors in the MySQL protocol](mysql-cursors.md)
 - [The project's own binder and decorrelator](own-planner.md)
 - [Parallel large results take turns](parallel-results.md)
+- [The fixed cost of a dashboard query](query-cost.md)
 - [Calcite plans, and Cinder's own operators execute](query-execution.md)
 - [Queries reserve memory before they allocate it](query-memory.md)
 - [Queries under overload](query-overload.md)
@@ -62,6 +66,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Misspelled JSON keys](json-key-spelling.md)
 - [Kafka quotas, paused brokers and many brokers](kafka-field-faults.md)
 - [Kafka offsets and task assignment](kafka-offsets.md)
+- [A topic of 1,000 partitions](kafka-partitions.md)
 - [The labels of `cinder load`](load-command-labels.md)
 - [One exact rule for `cinder load`](load-command-rule.md)
 - [Memory of the load pipeline](load-memory.md)
@@ -69,12 +74,12 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Overload under blind retries](overload.md)
 - [Parquet page decoding](parquet-page-decoding.md)
 - [Resending and pacing prepares](prepare-pacing.md)
+- [20,000 pushes a second through one leader](push-batches.md)
 - [A push to full disks reported NO_QUORUM](push-error-for-full-disks.md)
 - [The fixed cost and the tail latency of a push](push-overhead.md)
 - [Requests that name a reused label](reused-labels.md)
 - [Toward one pass from the socket to the columns](row-path-one-pass.md)
 - [The row path](row-path.md)
-- [Windows, tiles and packed rows](packed-rows.md)
 - [A slow receiving node refuses pushes](slow-receivers.md)
 - [The CPU time of a 64 KB push](small-pushes.md)
 - [Cutting input at record boundaries](splitting-input.md)
@@ -85,8 +90,12 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 ## Storage
 
+- [Rewriting finished partitions by bucket](bucket-rewrite.md)
 - [Compaction: what to merge, and on which replica](compaction.md)
 - [Delete vectors](delete-vectors.md)
+- [The merge kernel](merge-kernel.md)
+- [Windows, tiles and packed rows](packed-rows.md)
+- [Packs: a live day without a merge](packs.md)
 - [Segment codec](segment-codec.md)
 - [Copying a segment between nodes](segment-copy.md)
 - [Segment sections and column bounds](segment-sections.md)
@@ -94,9 +103,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Shared tablets: a push that costs the same on any number of buckets and nodes](shared-tablets.md)
 - [Node metadata: one checkpoint and one install operation](storage-metadata.md)
 - [Writing large loads once, and the merges of a whole day](write-once.md)
-- [Packs: a live day without a merge](packs.md)
-- [The merge kernel](merge-kernel.md)
-- [Rewriting finished partitions by bucket](bucket-rewrite.md)
 
 ## Coordinators and placement
 
@@ -127,4 +133,5 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [One memory budget per process](memory-budget.md)
 - [The recycle bin, the audit log and table changes](recycle-bin.md)
 - [Adding and dropping columns during loads](schema-changes.md)
+- [Large aggregates are divided by rescanning](spread-aggregates.md)
 - [Rolling upgrades start from feature level 3](upgrade-from-level-3.md)

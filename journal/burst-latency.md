@@ -68,7 +68,7 @@ them: it has the same user, table and size.
 
 ## Result
 
-[The figures](../docs/performance.md#overload) come from two clusters at once, with the tracing patch and `tcp_mem` raised to
+[The figures](benchmarks-of-earlier-releases.md#overload) come from two clusters at once, with the tracing patch and `tcp_mem` raised to
 12 GB, because the gateways' send buffers share the kernel. The runs with slow uploads and faults used tmpfs.
 
 - In the first run with 480 gateways, p99 is the slowest of 81 pushes. It arrived 0.16 s into the burst, and waited 380 ms until its headers

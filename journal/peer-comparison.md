@@ -3,7 +3,7 @@
 ## Problem
 
 With 12 GB, ClickHouse takes 11 MB per CPU-second in 1 MB batches, and 17.5 in 10 MB batches. So the targets allow 9.0 and
-8.2 ms of CPU time per MB. [Performance](../docs/performance.md#peers) has the final runs.
+8.2 ms of CPU time per MB. [Performance](benchmarks-of-earlier-releases.md#peers) has the final runs.
 
 ## Where the time goes
 

@@ -74,7 +74,7 @@ because each task adds a copy of every group to the final merge. This schedule i
 With 30 GB, each of 24 nodes has about 100,000 groups of the largest store. By arithmetic that exceeds the 64 MB after which a scan is
 repeated tablet by tablet, and the query took 300 to 360 ms. Packing the groups would have halved the bytes, but not the merge. Keeping them on the replicas
 for a second request would have tied a scan to one node, and ended its failover. Instead, replicas return their highest groups with a
-bound on the rest, and a second, independent scan computes the candidates. [Performance](../docs/performance.md#queries) has the runs.
+bound on the rest, and a second, independent scan computes the candidates. [Performance](benchmarks-of-earlier-releases.md#queries) has the runs.
 
 | Change | Largest store | Small store |
 |---|---|---|

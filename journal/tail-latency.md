@@ -94,7 +94,7 @@ was not measured by itself, and one of four resumes still missed.
 ## The restart under load
 
 **Both targets are missed on shared cores.** At 1,420 pushes a second, the machine was about 70% busy with one node down.
-The restart saturated it, and the open loop never let the queues drain: [p99 reached 5 to 18 s](../docs/performance.md#tail-latency).
+The restart saturated it, and the open loop never let the queues drain: [p99 reached 5 to 18 s](benchmarks-of-earlier-releases.md#tail-latency).
 At 510 a second on a slower machine, only the selective query missed, with 140 ms against 134. Three new clusters then
 ran side by side, at 1,430 to 1,570 a second and without a failed request:
 
@@ -153,7 +153,7 @@ and its own first seconds set its limits. The capacity is that of 75 clients, an
 
 It asked whether [pacing the backlog](burst-latency.md) also helps on separate machines, and what a partition and a power loss
 cost. It used baf3d10c with the same script and sizes, on other virtual machines, so differences in speed are not the code's alone.
-[The manual](../docs/performance.md#separate-machines) has each round.
+[The manual](benchmarks-of-earlier-releases.md#separate-machines) has each round.
 
 | Measure; the burst's controls are in parentheses | First run | Second run | Target |
 |---|---|---|---|
