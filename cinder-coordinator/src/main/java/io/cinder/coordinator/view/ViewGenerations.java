@@ -298,9 +298,12 @@ public final class ViewGenerations implements ViewMaintenance {
 
     private DeltaCommitLog getLog(Buffered buffered) {
         if (buffered.log == null) {
-            buffered.log = new DeltaCommitLog(
-                    buffered.partition.getBucketCount(),
-                    partitions.getBasePartition(buffered.partition).getVersionSum());
+            // Without an open generation, later commits had no deltas. No flush would reach their positions, so
+            // evicting them would leave each replica with a permanent hole.
+            long evictedPosition = buffered.stored.open() == null
+                    ? buffered.getOpenStart()
+                    : partitions.getBasePartition(buffered.partition).getVersionSum();
+            buffered.log = new DeltaCommitLog(buffered.partition.getBucketCount(), evictedPosition);
         }
         return buffered.log;
     }
