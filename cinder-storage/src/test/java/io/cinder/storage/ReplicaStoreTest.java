@@ -3,12 +3,15 @@ package io.cinder.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.id.DatabaseId;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.ReplicaId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.publish.ReplicaAssignment;
 import io.cinder.storage.compaction.CompactionConfig;
 import io.cinder.storage.file.FileConfig;
 import io.cinder.storage.replica.ReplicaStore;
@@ -20,6 +23,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaStoreTest {
     private static final TableId TABLE_ID = new TableId(1);
@@ -46,6 +51,22 @@ class ReplicaStoreTest {
         assertThat(Duration.ofNanos(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos))
                 .isLessThan(Duration.ofSeconds(5));
         assertThat(replicas.getReplicas()).map(replicas::getSchema).containsExactly(FakeCoordinator.SCHEMA);
+    }
+
+    /// A change of the count starts the checkpoint for which a move waits.
+    @ParameterizedTest
+    @CsvSource({"0, 0, 1", "5, 5, 1", "5, 4, 0", "5, 0, 0"})
+    void countsNewReplicaWithoutVersionsToRepairOnce(long version, long discardedVersion, long expectedCount) {
+        var nodeId = new NodeId(1);
+        var assignment = new ReplicaAssignment(
+                new ReplicaId(1), new TabletId(1), TABLE_ID, version, List.of(nodeId), discardedVersion);
+        replicas.updateTable(describeTable(FakeCoordinator.SCHEMA));
+
+        replicas.assignReplica(assignment, nodeId);
+        replicas.assignReplica(assignment, nodeId);
+
+        assertThat(replicas.getEmptyAssignmentCount()).isEqualTo(expectedCount);
+        assertThat(replicas.getReplicasWithGaps()).hasSize(expectedCount == 0 ? 1 : 0);
     }
 
     @Test

@@ -142,7 +142,7 @@ public final class ReplicaStore {
         });
     }
 
-    /// Returns how many new replicas have needed no repair.
+    /// Returns how many new replicas have needed no repair, because their tablets had no versions or only discarded ones.
     public long getEmptyAssignmentCount() {
         return emptyAssignmentCount;
     }
@@ -151,7 +151,7 @@ public final class ReplicaStore {
     ///
     /// Rowsets from an earlier assignment of the tablet stay valid, because a version's rows never change.
     public void assignReplica(ReplicaAssignment assignment, NodeId localNodeId) {
-        if (assignment.version() == 0 && !replicas.containsKey(assignment.tabletId())) {
+        if (assignment.version() <= assignment.discardedVersion() && !replicas.containsKey(assignment.tabletId())) {
             emptyAssignmentCount++;
         }
         Replica replica = getOrCreateReplica(assignment.tabletId(), assignment.tableId());
