@@ -23,6 +23,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Checks
 
 - [The whole-cluster simulation](cluster-simulation.md)
+- [Seeds that missed the limit for convergence](convergence-failures.md)
 - [Fourteen contradictions in the manual, and LIMIT-11 and LIMIT-12](contradictions.md)
 - [Known traps and their tests](known-traps.md)
 - [An independent check of the promises](promise-check.md)

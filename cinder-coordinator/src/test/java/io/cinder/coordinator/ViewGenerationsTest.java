@@ -3,9 +3,9 @@ package io.cinder.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.id.TableId;
-import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.MaterializedView;
 import io.cinder.protocol.metadata.PartitionDescriptor;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.transaction.ViewDeltas;
 import io.cinder.protocol.view.CloseViewGeneration;
@@ -49,7 +49,10 @@ class ViewGenerationsTest {
         cluster.call(new CreateMaterializedView(cluster.createRequestId(), table.id(), view, false));
         MaterializedView created =
                 cluster.readTable(table).descriptor().materializedViews().getFirst();
-        return cluster.readTable(created.describeTable(table)).partitions().get(0L).descriptor();
+        return cluster.readTable(created.describeTable(table))
+                .partitions()
+                .get(0L)
+                .descriptor();
     }
 
     /// Returns the end position of the generation. Scripted nodes never flush it.
@@ -69,7 +72,10 @@ class ViewGenerationsTest {
 
     private ReadViewCommits.TabletCommits readCommits() {
         var request = new ReadViewCommits(
-                null, 0, viewTablet.replicaNodeIds().getFirst(), List.of(new ReadViewCommits.Cursor(viewTablet.id(), 0)));
+                null,
+                0,
+                viewTablet.replicaNodeIds().getFirst(),
+                List.of(new ReadViewCommits.Cursor(viewTablet.id(), 0)));
         return cluster.call(new ReadViewCommits.FromLeader(request)).tablets().getFirst();
     }
 }

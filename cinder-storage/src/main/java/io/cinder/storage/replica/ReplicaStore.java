@@ -142,7 +142,8 @@ public final class ReplicaStore {
         });
     }
 
-    /// Returns how many new replicas have needed no repair, because their tablets had no versions or only discarded ones.
+    /// Returns how many new replicas have needed no repair, because their tablets had no versions or only discarded
+    /// ones.
     public long getEmptyAssignmentCount() {
         return emptyAssignmentCount;
     }
