@@ -23,7 +23,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Checks
 
 - [The whole-cluster simulation](cluster-simulation.md)
-- [Seeds that missed the limit for convergence](convergence-failures.md)
 - [Fourteen contradictions in the manual, and LIMIT-11 and LIMIT-12](contradictions.md)
 - [Known traps and their tests](known-traps.md)
 - [An independent check of the promises](promise-check.md)
@@ -128,6 +127,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Backup and restore](backups.md)
 - [Clients, existing definitions and listings](clients-and-listings.md)
 - [What the console says about faults](console-health.md)
+- [Seeds that missed the limit for convergence](convergence-failures.md)
 - [Reverts, deletes and earlier snapshots](corrections.md)
 - [Which thread runs the internal sockets](event-loop-sockets.md)
 - [A restored copy replaces a table only on request (WRONG-51, PROMISE-17)](explicit-table-replacement.md)
