@@ -121,3 +121,18 @@ flat, and mostly cache misses in maps. Two needless scans, of a replica's rowset
 
 **The target of 1.5 is still missed:** a later run gave 79 against 35 ms, or 2.2 times, of which compilers inflate both. The target leaves under 20 µs for a partition with all its replicas, so late rows would have to share one tablet.
 Dropping, truncating and expiring a partition, views and backups all rely on a tablet having the rows of only one.
+
+## Short runs are slower
+
+`cinder compare` loads about 1 GB, and counts the deferred merges. There, this release costs more than 0.3.0. In the published runs, other
+engines ran beside it, so both releases then ran at the same time, each on 8 vCPUs of one machine. Cells are MB per CPU-second.
+
+| Run | Build | CSV, 1 MB | JSON, 10 MB |
+|---|---|--:|--:|
+| First | 0.3.0 | 53 | 144 |
+| | 5fbd846e | 43 | 131 |
+| Second | 5fbd846e | 37 | 80 |
+| | With the coordinators' JVM flags of 0.3.0 | 36 | 90 |
+
+So the loss is real, and the coordinators' deeper inlining does not explain it for CSV. Equal builds differed by up to 40% between the two runs. No profile was
+taken. Other candidates are the second wait of a run for its deferred merges, merges that two replicas both run, and more code to compile.
