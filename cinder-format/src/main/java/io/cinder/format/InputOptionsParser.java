@@ -262,7 +262,8 @@ final class InputOptionsParser {
                 thousandsSeparator,
                 dateOrder,
                 groupingCheck,
-                reader.findFlag("truncate_timestamps").orElse(false) ? RoundingMode.DOWN : RoundingMode.UNNECESSARY);
+                reader.findFlag("truncate_timestamps").orElse(false) ? RoundingMode.DOWN : RoundingMode.UNNECESSARY,
+                reader.findFlag("parse_json_strings").orElse(false));
     }
 
     private static InputFormat parseFormat(String name) {

@@ -70,9 +70,7 @@ record DefinitionLimits(CatalogState catalog) {
             switch (change) {
                 case AlterColumns.Add add -> {
                     addedColumnCount++;
-                    addedBytes += TableDefinition.computeItemBytes(
-                                    add.column().name(), add.column().defaultValue())
-                            + computeCommentBytes(add.comment());
+                    addedBytes += TableDefinition.computeColumnBytes(add.column()) + computeCommentBytes(add.comment());
                 }
                 case AlterColumns.Widen widen ->
                     addedBytes += computeCommentBytes(widen.comment())

@@ -7,6 +7,7 @@ public enum PhysicalType {
     LONG,
     /// The unscaled value of a DECIMAL of 19 to 38 digits, in two's complement.
     INT128,
-    /// UTF-8, compared as unsigned bytes.
+    /// UTF-8, compared as unsigned bytes. Nested types are the canonical text of [io.cinder.core.json], and have no
+    /// order.
     STRING
 }

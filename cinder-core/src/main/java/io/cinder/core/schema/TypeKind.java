@@ -14,5 +14,9 @@ public enum TypeKind {
     DATETIME,
     CHAR,
     VARCHAR,
-    STRING
+    STRING,
+    JSON,
+    ARRAY,
+    MAP,
+    STRUCT
 }

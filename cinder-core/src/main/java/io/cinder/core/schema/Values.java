@@ -12,7 +12,7 @@ import java.util.Locale;
 /// Conversions between the three forms of a value: physical (see [PhysicalType]), Java object and canonical text.
 ///
 /// The objects are `Boolean`, `Long` for every integer type, `Float`, `Double`, `BigDecimal`, `LocalDate`,
-/// `LocalDateTime` and `String`.
+/// `LocalDateTime` and `String`. A nested value is the `String` of its canonical text.
 public final class Values {
     private static final int DATE_LENGTH = "0000-00-00".length();
 
@@ -55,7 +55,8 @@ public final class Values {
             case DECIMAL -> ((BigDecimal) value).movePointRight(type.scale()).longValueExact();
             case DATE -> ((LocalDate) value).toEpochDay();
             case DATETIME -> encodeDateTime((LocalDateTime) value);
-            case CHAR, VARCHAR, STRING -> throw new IllegalArgumentException("No long form for type=" + type);
+            case CHAR, VARCHAR, STRING, JSON, ARRAY, MAP, STRUCT ->
+                throw new IllegalArgumentException("No long form for type=" + type);
         };
     }
 
@@ -69,7 +70,8 @@ public final class Values {
             case DECIMAL -> BigDecimal.valueOf(value, type.scale());
             case DATE -> LocalDate.ofEpochDay(value);
             case DATETIME -> decodeDateTime(value);
-            case CHAR, VARCHAR, STRING -> throw new IllegalArgumentException("No long form for type=" + type);
+            case CHAR, VARCHAR, STRING, JSON, ARRAY, MAP, STRUCT ->
+                throw new IllegalArgumentException("No long form for type=" + type);
         };
     }
 
@@ -108,7 +110,7 @@ public final class Values {
                         ? parseDatePrefix(text)
                                 .atTime(parseTwoDigits(text, 11), parseTwoDigits(text, 14), parseTwoDigits(text, 17))
                         : LocalDateTime.parse(text, DATETIME_FORMAT);
-            case CHAR, VARCHAR, STRING -> text;
+            case CHAR, VARCHAR, STRING, JSON, ARRAY, MAP, STRUCT -> text;
         };
     }
 

@@ -404,8 +404,10 @@ public final class BatchBuilder {
                     interner.reset(strings.getDictionary(), expectedValueCount);
                     interners[index] = interner;
                 }
-                yield new StringConverter(
-                        strings, nullRule, interner, workspace.getStringKernel(), sink.acceptsPattern(index));
+                yield strings.getType().isNested()
+                        ? new NestedConverter(strings, interner, caster)
+                        : new StringConverter(
+                                strings, nullRule, interner, workspace.getStringKernel(), sink.acceptsPattern(index));
             }
             case Int128Vector decimals -> new WideDecimalConverter(decimals, separator);
             case LongVector longs ->

@@ -6,8 +6,8 @@ import com.google.common.collect.Iterators;
 import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.schema.DataType;
-import io.cinder.core.schema.TypeKind;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -15,13 +15,14 @@ import java.util.List;
 
 /// One fragment of an input of format `BATCHES`. It never leaves its process.
 ///
-///     Frame := rowDigest:int64 columnCount:int32 (kind:int32 precision:int32 scale:int32){columnCount} Batch
+///     Frame := rowDigest:int64 columnCount:int32 Type{columnCount} Batch
+///     Type  := lengthBytes:int32 byte{lengthBytes}                (a `DataType` of the record codec)
 ///
 /// `rowDigest` is the sum of a hash of each row, so the sum over all frames depends neither on the order of the rows
 /// nor on how they are divided. Stored fingerprints cover that sum, so the hash must not change.
-@SuppressWarnings("EnumOrdinal") // The same process decodes the frame.
 public final class BatchFrame {
     private static final Hasher64 HASHER = Hashing.xxh3_64();
+    private static final RecordCodec<DataType> TYPE_CODEC = RecordCodec.of(DataType.class);
 
     private BatchFrame() {}
 
@@ -37,20 +38,25 @@ public final class BatchFrame {
     static ColumnBatch decodeFrame(ByteBuffer frame) {
         ByteBuffer input = frame.duplicate().position(Long.BYTES);
         var types = new DataType[input.getInt()];
-        Arrays.setAll(types, _ -> new DataType(TypeKind.values()[input.getInt()], input.getInt(), input.getInt()));
+        Arrays.setAll(types, _ -> {
+            byte[] encoded = new byte[input.getInt()];
+            input.get(encoded);
+            return TYPE_CODEC.decode(encoded);
+        });
         return BatchCodec.decodeBatch(input, List.of(types));
     }
 
     private static ByteBuffer encodeFrame(BatchCodec.Part part) {
-        List<ColumnVector> vectors = part.batch().getVectors();
+        List<byte[]> types = part.batch().getVectors().stream()
+                .map(vector -> TYPE_CODEC.encode(vector.getType()))
+                .toList();
+        long typeBytes =
+                types.stream().mapToLong(type -> Integer.BYTES + type.length).sum();
         ByteBuffer frame = ByteBuffer.allocate(
-                        Math.toIntExact(Long.BYTES + Integer.BYTES * (1 + 3L * vectors.size()) + part.sizeBytes()))
+                        Math.toIntExact(Long.BYTES + Integer.BYTES + typeBytes + part.sizeBytes()))
                 .putLong(computeRowDigest(part))
-                .putInt(vectors.size());
-        for (ColumnVector vector : vectors) {
-            DataType type = vector.getType();
-            frame.putInt(type.kind().ordinal()).putInt(type.precision()).putInt(type.scale());
-        }
+                .putInt(types.size());
+        types.forEach(type -> frame.putInt(type.length).put(type));
         BatchCodec.encodePart(part, frame.slice());
         return frame.clear();
     }

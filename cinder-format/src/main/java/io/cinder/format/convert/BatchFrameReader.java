@@ -115,6 +115,7 @@ public final class BatchFrameReader {
             return false;
         }
         return switch (values) {
+            case StringVector _ when target.isNested() -> target.includesStoredValues(source);
             case StringVector _ ->
                 IntStream.range(0, rowCount).allMatch(row -> values.getStringLength(row) <= target.precision());
             case Int128Vector _ -> source.scale() == target.scale() && source.precision() <= target.precision();

@@ -128,21 +128,30 @@ final class ColumnWriter {
             if (unescapedBytes.length < capacityBytes) {
                 unescapedBytes = new byte[Math.max(capacityBytes, 2 * unescapedBytes.length)];
             }
-            writeText(vectorRow, unescapedBytes, 0, tokenizer.unescapeField(start, -end, unescapedBytes), caster);
+            writeText(
+                    vectorRow,
+                    unescapedBytes,
+                    0,
+                    tokenizer.unescapeField(start, -end, unescapedBytes),
+                    /* isLiteral= */ false);
         } else {
-            writeText(vectorRow, buffer, start, end, tokenizer.isLiteral(start) ? literalCaster : caster);
+            writeText(vectorRow, buffer, start, end, tokenizer.isLiteral(start));
         }
     }
 
-    private void writeText(int vectorRow, byte[] buffer, int start, int end, ValueCaster textCaster)
+    private void writeText(int vectorRow, byte[] buffer, int start, int end, boolean isLiteral)
             throws InvalidValueException {
         if (converter instanceof StringConverter strings) {
             strings.setValue(vectorRow, buffer, start, end);
             return;
         }
+        if (converter instanceof NestedConverter nested && (start < end || !tokenizer.isBlankNull())) {
+            nested.setValue(vectorRow, buffer, start, end, !isLiteral && !tokenizer.isBlankNull());
+            return;
+        }
         String text = new String(buffer, start, end - start, UTF_8).strip();
         if (!tokenizer.isBlankNull() || !ValueCaster.isBlank(text)) {
-            vector.setObject(vectorRow, castText(text, textCaster));
+            vector.setObject(vectorRow, castText(text, isLiteral ? literalCaster : caster));
         } else if (column.nullable()) {
             vector.setNull(vectorRow);
         } else {

@@ -10,7 +10,8 @@ record NullRule(ColumnVector vector, boolean nullable, boolean emptyIsNull, bool
         return new NullRule(
                 vector,
                 column.nullable(),
-                tokenizer.isBlankNull() && !(vector instanceof StringVector),
+                tokenizer.isBlankNull()
+                        && (!(vector instanceof StringVector) || column.type().isNested()),
                 column.defaultValue() == null);
     }
 

@@ -160,6 +160,7 @@ final class ColumnChunkReader {
         return array instanceof BinaryBatchValues binary
                 && vector instanceof StringVector strings
                 && sourceType.kind() == SourceType.Kind.TEXT
+                && !column.type().isNested()
                 && storeText(binary.buffer(index), binary.start(index), binary.end(index), strings, row);
     }
 

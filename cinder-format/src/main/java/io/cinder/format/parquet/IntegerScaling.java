@@ -44,7 +44,7 @@ record IntegerScaling(long minSource, long maxSource, long step, long multiplier
                                 minEpochDay * Values.MICROS_PER_DAY,
                                 MAX_EPOCH_DAY * Values.MICROS_PER_DAY)
                         : NONE;
-            case BOOLEAN, FLOAT, DOUBLE, CHAR, VARCHAR, STRING -> NONE;
+            case BOOLEAN, FLOAT, DOUBLE, CHAR, VARCHAR, STRING, JSON, ARRAY, MAP, STRUCT -> NONE;
         };
     }
 

@@ -33,7 +33,7 @@ public enum GroupingCheck {
             case TINYINT, SMALLINT, INT, BIGINT, DECIMAL ->
                 this == ALL_NUMBERS || (this == SMALL_SCALES && type.scale() < GROUP_DIGIT_COUNT);
             case FLOAT, DOUBLE -> this == ALL_NUMBERS;
-            case BOOLEAN, DATE, DATETIME, CHAR, VARCHAR, STRING -> false;
+            case BOOLEAN, DATE, DATETIME, CHAR, VARCHAR, STRING, JSON, ARRAY, MAP, STRUCT -> false;
         };
     }
 

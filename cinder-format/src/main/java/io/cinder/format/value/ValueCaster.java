@@ -4,6 +4,9 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import com.google.common.math.DoubleMath;
 import com.google.common.math.IntMath;
+import io.cinder.core.json.InvalidJsonException;
+import io.cinder.core.json.JsonBuffer;
+import io.cinder.core.json.JsonCanonicalizer;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.ExactDoubles;
 import io.cinder.core.schema.TypeKind;
@@ -54,7 +57,8 @@ public record ValueCaster(ValueSyntax syntax, ZoneId timeZone) {
         }
     }
 
-    /// Converts `value`, an `Instant` or any of the objects that [Values] lists, to the object for `type`.
+    /// Converts `value`, an `Instant` or any of the objects that [Values] lists, to the object for `type`. For a
+    /// nested type, a `String` is JSON text.
     public Object castValue(DataType type, Object value) throws InvalidValueException {
         if (value instanceof String text) {
             syntax.groupingCheck().checkText(type, text);
@@ -68,6 +72,7 @@ public record ValueCaster(ValueSyntax syntax, ZoneId timeZone) {
             case DATE -> castToDate(local);
             case DATETIME -> castToDateTime(type, local);
             case CHAR, VARCHAR, STRING -> castToString(type, local);
+            case JSON, ARRAY, MAP, STRUCT -> castToNested(type, local);
         };
     }
 
@@ -187,6 +192,30 @@ public record ValueCaster(ValueSyntax syntax, ZoneId timeZone) {
                     createScaleError(type).getMessage() + "; set truncate_timestamps to true to drop the other digits");
         }
         return dateTime;
+    }
+
+    /// Returns what [#castValue] uses for a nested `type`, for a caller with many values.
+    public JsonCanonicalizer createCanonicalizer(DataType type) {
+        var elementCaster = new ValueCaster(syntax.withJsonNumbers(), timeZone);
+        return new JsonCanonicalizer(type, (elementType, text) -> {
+            try {
+                return elementCaster.castValue(elementType, text);
+            } catch (InvalidValueException invalid) {
+                throw new InvalidJsonException(invalid.getMessage());
+            }
+        });
+    }
+
+    private String castToNested(DataType type, Object value) throws InvalidValueException {
+        var scalar = new JsonBuffer();
+        if (!(value instanceof String)) {
+            scalar.appendScalar(value);
+        }
+        try {
+            return createCanonicalizer(type).convertText(value instanceof String text ? text : scalar.toString());
+        } catch (InvalidJsonException invalid) {
+            throw new InvalidValueException(invalid.getMessage());
+        }
     }
 
     private static String castToString(DataType type, Object value) throws InvalidValueException {

@@ -7,24 +7,32 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param thousandsSeparator null if digits are not grouped
 /// @param timeRounding for the digits of a second that a type cannot store: `UNNECESSARY`, `DOWN` or `HALF_UP`
+/// @param parsesJsonStrings whether a string of JSON input holds the text of a JSON column's value, or is that value
 public record ValueSyntax(
         char decimalSeparator,
         @Nullable Character thousandsSeparator,
         DateOrder dateOrder,
         GroupingCheck groupingCheck,
-        RoundingMode timeRounding) {
+        RoundingMode timeRounding,
+        boolean parsesJsonStrings) {
     public static final ValueSyntax DEFAULT =
-            new ValueSyntax('.', null, DateOrder.YMD, GroupingCheck.NONE, RoundingMode.UNNECESSARY);
+            new ValueSyntax('.', null, DateOrder.YMD, GroupingCheck.NONE, RoundingMode.UNNECESSARY, false);
 
     public ValueSyntax withoutGroupingCheck() {
         return withGroupingCheck(GroupingCheck.NONE);
     }
 
     public ValueSyntax withGroupingCheck(GroupingCheck check) {
-        return new ValueSyntax(decimalSeparator, thousandsSeparator, dateOrder, check, timeRounding);
+        return new ValueSyntax(decimalSeparator, thousandsSeparator, dateOrder, check, timeRounding, parsesJsonStrings);
     }
 
     public ValueSyntax withTimeRounding(RoundingMode rounding) {
-        return new ValueSyntax(decimalSeparator, thousandsSeparator, dateOrder, groupingCheck, rounding);
+        return new ValueSyntax(
+                decimalSeparator, thousandsSeparator, dateOrder, groupingCheck, rounding, parsesJsonStrings);
+    }
+
+    /// Returns the syntax of the elements of a nested value, whose numbers no option affects.
+    ValueSyntax withJsonNumbers() {
+        return new ValueSyntax('.', null, dateOrder, GroupingCheck.NONE, timeRounding, parsesJsonStrings);
     }
 }

@@ -46,6 +46,9 @@ public enum Feature {
     /// segments of format version 3.
     MATERIALIZED_VIEWS(FeatureLevel.LEVEL_4, "A materialized view"),
 
+    /// The type kinds `JSON`, `ARRAY`, `MAP` and `STRUCT` with `DataType.fields`, in schemas and in plans.
+    NESTED_TYPES(FeatureLevel.LEVEL_4, "A JSON, ARRAY, MAP or STRUCT type"),
+
     /// A node's files `data/N.pack`, and packs in checkpoints and in repairs.
     PACK_FILES(FeatureLevel.LEVEL_4, "A pack file"),
 

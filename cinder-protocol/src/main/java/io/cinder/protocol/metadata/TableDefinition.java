@@ -102,9 +102,17 @@ public record TableDefinition(String name, TableSchema schema, int replicaCount,
         return computeItemBytes(name, null)
                 + schema.columns().stream()
                         .flatMap(column -> Stream.iterate(column, Objects::nonNull, Column::predecessor))
-                        .mapToLong(column -> computeItemBytes(column.name(), column.defaultValue()))
+                        .mapToLong(TableDefinition::computeColumnBytes)
                         .sum()
                 + computePropertyBytes(properties);
+    }
+
+    public static long computeColumnBytes(Column column) {
+        return computeItemBytes(column.name(), column.defaultValue())
+                + column.type()
+                        .streamAllFields()
+                        .mapToLong(field -> computeItemBytes(field.name(), null))
+                        .sum();
     }
 
     public static long computePropertyBytes(Map<String, String> properties) {
@@ -113,7 +121,7 @@ public record TableDefinition(String name, TableSchema schema, int replicaCount,
                 .sum();
     }
 
-    /// Returns the size of one column with its default, or of one property.
+    /// Returns the size of one column with its default, of one field, or of one property.
     public static long computeItemBytes(String name, @Nullable String value) {
         return ITEM_OVERHEAD_BYTES
                 + name.getBytes(StandardCharsets.UTF_8).length

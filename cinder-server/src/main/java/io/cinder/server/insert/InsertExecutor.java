@@ -66,6 +66,8 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
     /// In SQL, the point in `1.000` never groups digits.
     private static final InputOptions JSON_OPTIONS =
             InputOptions.parse(Map.of("format", "json", "decimal_separator", "."), InputDialect.NATIVE);
+    private static final InputOptions JSON_TEXT_OPTIONS = InputOptions.parse(
+            Map.of("format", "json", "decimal_separator", ".", "parse_json_strings", "true"), InputDialect.NATIVE);
 
     /// @param rowError that of a value which the fragments would store with other digits
     /// @param fingerprint null for that of the fragments
@@ -360,7 +362,9 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
         List<List<@Nullable Object>> values = rows.listRows(/* keepsSpelling= */ false);
         List<List<@Nullable Object>> spellings = rows.listRows(/* keepsSpelling= */ true);
         return new Body(
-                JSON_OPTIONS,
+                rows.columns().stream().anyMatch(column -> column.type().equals(DataType.JSON))
+                        ? JSON_TEXT_OPTIONS
+                        : JSON_OPTIONS,
                 new JsonFragments(rows.schema(), rows.columns(), values.iterator()),
                 InexactValues.findError(rows.items(), values, rows.columns()),
                 spellings.equals(values)

@@ -36,7 +36,8 @@ final class BinaryValues {
             case DOUBLE -> payload.writeDoubleLE((Double) value);
             case DATE -> writeDate(payload.writeByte(DATE_BYTES), (LocalDate) value);
             case DATETIME -> writeDateTime(payload.writeByte(DATETIME_BYTES), (LocalDateTime) value);
-            case DECIMAL, CHAR, VARCHAR, STRING -> Payload.writeString(payload, Values.formatValue(value));
+            case DECIMAL, CHAR, VARCHAR, STRING, JSON, ARRAY, MAP, STRUCT ->
+                Payload.writeString(payload, Values.formatValue(value));
         }
     }
 

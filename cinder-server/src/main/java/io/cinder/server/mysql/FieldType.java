@@ -56,7 +56,8 @@ enum FieldType {
             case DATE -> DATE;
             case DATETIME -> DATETIME;
             case CHAR -> STRING;
-            case VARCHAR, STRING -> VAR_STRING;
+            case VARCHAR, STRING, ARRAY, MAP, STRUCT -> VAR_STRING;
+            case JSON -> JSON;
         };
     }
 }

@@ -202,7 +202,7 @@ final class ResponseWriter {
             case DECIMAL -> 1 + type.precision() + pointLength;
             case DATE -> 10;
             case DATETIME -> 19 + pointLength + type.scale();
-            case CHAR, VARCHAR, STRING -> 4 * type.precision();
+            case CHAR, VARCHAR, STRING, JSON, ARRAY, MAP, STRUCT -> 4 * type.precision();
         };
     }
 

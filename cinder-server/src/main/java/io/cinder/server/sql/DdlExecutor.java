@@ -133,6 +133,12 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
         ZoneId zone = table.definition().getTimeZone();
         List<AlterColumns.Change> changes = new ArrayList<>();
         for (DdlStatement.ColumnChange change : statement.changes()) {
+            if ((change instanceof DdlStatement.AddColumn add
+                            && add.column().type().isNested())
+                    || (change instanceof DdlStatement.ModifyColumn modify
+                            && modify.column().type().isNested())) {
+                Feature.NESTED_TYPES.checkEnabled(context.readCatalog().featureLevel());
+            }
             changes.add(
                     switch (change) {
                         case DdlStatement.AddColumn add ->

@@ -8,8 +8,13 @@ import java.util.Map;
 /// Checks the input options of file and routine loads, which any node may run.
 public final class JobOptions {
     /// A node of release 0.3.0 would ignore these.
-    private static final List<String> LEVEL_4_NAMES =
-            List.of("empty_value", "escape_sequences", "escape_unquoted", "null_value", "truncate_timestamps");
+    private static final List<String> LEVEL_4_NAMES = List.of(
+            "empty_value",
+            "escape_sequences",
+            "escape_unquoted",
+            "null_value",
+            "parse_json_strings",
+            "truncate_timestamps");
 
     private JobOptions() {}
 

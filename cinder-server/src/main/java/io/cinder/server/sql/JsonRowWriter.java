@@ -64,7 +64,7 @@ final class JsonRowWriter implements QueryRows.RowWriter, Closeable {
             case BOOLEAN, TINYINT, SMALLINT, INT, BIGINT -> column.appendValue(index, buffer);
             case FLOAT, DOUBLE -> writeFloatingPoint(column, index);
             case DECIMAL, DATE, DATETIME -> writeQuoted(column, index);
-            case CHAR, VARCHAR, STRING -> writeString(column, index);
+            case CHAR, VARCHAR, STRING, JSON, ARRAY, MAP, STRUCT -> writeString(column, index);
         }
     }
 

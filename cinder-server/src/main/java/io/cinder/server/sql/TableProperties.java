@@ -6,6 +6,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.CurrentTimeDefault;
 import io.cinder.core.schema.KeyTableRules;
+import io.cinder.core.schema.NestedColumnRules;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.format.OptionReader;
 import io.cinder.protocol.membership.Feature;
@@ -65,6 +66,10 @@ public final class TableProperties {
                     !Boolean.parseBoolean(properties.get(TableDefinition.SHARED_TABLETS_PROPERTY)),
                     "A key table cannot have shared_tablets=true, because the rows of a key must be in one tablet");
             KeyTableRules.checkSchema(statement.schema());
+        }
+        if (NestedColumnRules.hasNestedColumn(statement.schema())) {
+            Feature.NESTED_TYPES.checkEnabled(featureLevel);
+            NestedColumnRules.checkSchema(statement.schema());
         }
         checkDistribution(statement.schema(), properties);
         checkFlags(properties);

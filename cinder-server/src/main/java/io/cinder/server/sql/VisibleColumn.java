@@ -4,7 +4,6 @@ import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TypeKind;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /// A column, described in MySQL's terms.
@@ -23,16 +22,17 @@ record VisibleColumn(VisibleRelation table, Column column, int position, int sor
             case BOOLEAN -> "tinyint(1)";
             case STRING -> "varchar(" + type.precision() + ")";
             case DATETIME -> "datetime(" + type.scale() + ")";
-            default -> type.toString().toLowerCase(Locale.ROOT);
+            default -> type.formatLowerCase();
         };
     }
 
     String getTypeName() {
-        return getColumnType().replaceFirst("\\(.*", "");
+        return getColumnType().replaceFirst("[(<].*", "");
     }
 
     boolean isText() {
-        return column.type().getPhysicalType() == PhysicalType.STRING;
+        return column.type().getPhysicalType() == PhysicalType.STRING
+                && !column.type().isNested();
     }
 
     @Nullable
@@ -55,7 +55,7 @@ record VisibleColumn(VisibleRelation table, Column column, int position, int sor
             case FLOAT -> 12L;
             case DOUBLE -> 22L;
             case DECIMAL -> (long) column.type().precision();
-            case DATE, DATETIME, CHAR, VARCHAR, STRING -> null;
+            case DATE, DATETIME, CHAR, VARCHAR, STRING, JSON, ARRAY, MAP, STRUCT -> null;
         };
     }
 

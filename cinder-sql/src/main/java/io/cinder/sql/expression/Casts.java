@@ -53,6 +53,7 @@ public final class Casts {
                 case DATE -> convertToDateTime(value).toLocalDate();
                 case DATETIME -> truncateFraction(convertToDateTime(value), type.scale());
                 case CHAR, VARCHAR, STRING -> convertToText(value, type);
+                case JSON, ARRAY, MAP, STRUCT -> (String) value;
             };
         } catch (ArithmeticException overflow) {
             throw new CinderException(

@@ -18,6 +18,10 @@ public final class Coercions {
         if (expression.type().equals(type)) {
             return expression;
         }
+        if (type.isNested() && !expression.type().equals(TypeRules.NULL_TYPE)) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED, "Cannot convert type=%s to type=%s".formatted(expression.type(), type));
+        }
         String function =
                 ChangedFunctions.isFloatToText(expression.type(), type) ? ChangedFunctions.FLOAT_TO_TEXT : "cast";
         return ConstantFolder.foldCall(new Call(function, List.of(HexLiterals.resolveLiteral(expression, type)), type));

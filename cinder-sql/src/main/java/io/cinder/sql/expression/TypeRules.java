@@ -52,7 +52,7 @@ public final class TypeRules {
     }
 
     public static boolean isString(DataType type) {
-        return type.getPhysicalType() == PhysicalType.STRING && !isUnbounded(type);
+        return type.getPhysicalType() == PhysicalType.STRING && !isUnbounded(type) && !type.isNested();
     }
 
     /// Returns whether equal values of the two types have the same physical form.

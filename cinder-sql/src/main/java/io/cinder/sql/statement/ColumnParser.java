@@ -88,7 +88,13 @@ public final class ColumnParser {
         return notNull;
     }
 
-    private static DataType parseType(TokenCursor tokens) {
+    public static DataType parseType(TokenCursor tokens) {
+        return parseType(tokens, 0);
+    }
+
+    /// @param depth the number of enclosing types
+    private static DataType parseType(TokenCursor tokens, int depth) {
+        DataType.checkNestingDepth(depth);
         if (tokens.peekToken().kind() != Token.Kind.WORD) {
             throw tokens.createError("a type");
         }
@@ -106,21 +112,44 @@ public final class ColumnParser {
             case "DECIMAL", "NUMERIC", "DEC", "DECIMALV2", "DECIMALV3", "DECIMAL32", "DECIMAL64", "DECIMAL128" ->
                 parseDecimal(tokens);
             case "DATE", "DATEV2" -> DataType.DATE;
-            case "DATETIME", "DATETIMEV2" -> DataType.ofDateTime(parseParameter(tokens, DataType.MAX_DATETIME_SCALE));
+            case "DATETIME", "DATETIMEV2", "TIMESTAMP" ->
+                DataType.ofDateTime(parseParameter(tokens, DataType.MAX_DATETIME_SCALE));
             case "CHAR" -> DataType.ofChar(parseParameter(tokens, 1));
             case "VARCHAR" -> DataType.ofVarchar(parseParameter(tokens, DEFAULT_VARCHAR_BYTES));
-            case "STRING", "TEXT" -> DataType.STRING;
+            case "STRING", "TEXT", "TINYTEXT", "MEDIUMTEXT", "LONGTEXT" -> DataType.STRING;
+            case "JSON", "JSONB" -> DataType.JSON;
+            case "ARRAY", "MAP", "STRUCT" -> parseNestedType(tokens, TypeKind.valueOf(name), depth + 1);
             default ->
                 throw new CinderException(
                         ErrorCode.UNSUPPORTED, "Type %s is not supported: use %s".formatted(name, suggestTypes(name)));
         };
     }
 
+    private static DataType parseNestedType(TokenCursor tokens, TypeKind kind, int depth) {
+        tokens.expect("<");
+        DataType type;
+        if (kind == TypeKind.STRUCT) {
+            type = DataType.ofStruct(tokens.parseList(() -> {
+                String name = tokens.parseIdentifier();
+                // Doris writes a colon after the name, and StarRocks does not.
+                tokens.accept(":");
+                return new DataType.Field(name, parseType(tokens, depth));
+            }));
+        } else if (kind == TypeKind.MAP) {
+            DataType keyType = parseType(tokens, depth);
+            tokens.expect(",");
+            type = DataType.ofMap(keyType, parseType(tokens, depth));
+        } else {
+            type = DataType.ofArray(parseType(tokens, depth));
+        }
+        tokens.expect(">");
+        return type;
+    }
+
     private static String suggestTypes(String unsupportedName) {
         return switch (unsupportedName) {
             case "LARGEINT" -> "DECIMAL(38,0)";
-            case "TIMESTAMP" -> "DATETIME";
-            case "JSON", "JSONB", "VARIANT" -> "STRING";
+            case "VARIANT" -> "JSON";
             default -> "one of " + Arrays.toString(TypeKind.values());
         };
     }

@@ -72,7 +72,7 @@ public final class CreateTableFormatter {
         return SqlText.quoteIdentifier(column.name()) + " "
                 + (column.type().kind() == TypeKind.STRING
                         ? "text"
-                        : column.type().toString().toLowerCase(Locale.ROOT))
+                        : column.type().formatLowerCase())
                 + (column.nullable() ? "" : " NOT NULL")
                 + (defaultValue == null
                         ? ""

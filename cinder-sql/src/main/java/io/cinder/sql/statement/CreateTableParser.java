@@ -23,7 +23,7 @@ final class CreateTableParser {
 
     /// For `BUCKETS AUTO`: enough tablets to scan a partition in parallel, and few enough to keep small loads cheap.
     private static final int DEFAULT_BUCKET_COUNT = 16;
-    /// Doris sorts by this many leading columns when a table states no key.
+    /// Doris sorts by this many leading columns of scalar types when a table states no key.
     private static final int DEFAULT_SORT_COLUMN_COUNT = 3;
 
     private final TokenCursor tokens;
@@ -48,9 +48,13 @@ final class CreateTableParser {
         refuseQuery();
         tokens.parseParenthesizedList(this::parseColumnOrIndex);
         keyColumnIds = columns.stream()
+                .filter(column -> !column.type().isNested())
                 .limit(DEFAULT_SORT_COLUMN_COUNT)
                 .map(Column::id)
                 .toList();
+        if (keyColumnIds.isEmpty() && !columns.isEmpty()) {
+            throw createInvalidError("A table needs a column that is not JSON, ARRAY, MAP or STRUCT, to sort its rows");
+        }
         // Doris and StarRocks order the clauses differently, so any order is accepted.
         while (!tokens.isAtEnd()) {
             parseClause();
