@@ -17,6 +17,7 @@ import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.IsolationMonitor;
 import io.cinder.coordinator.node.LivenessMonitor;
 import io.cinder.coordinator.node.SilentNodeTracker;
+import io.cinder.coordinator.node.SlowNodeTracker;
 import io.cinder.coordinator.placement.RemovalTracker;
 import io.cinder.coordinator.placement.SizeReader;
 import io.cinder.coordinator.placement.UsageTracker;
@@ -76,6 +77,7 @@ final class LeaderTerm {
     private final HeartbeatTracker heartbeats;
     private final PreparedPartRepairer preparedParts;
     private final SilentNodeTracker silentNodes;
+    private final SlowNodeTracker slowNodes;
     private final UsageTracker usage;
     private final RemovalTracker removals;
     private final OpenTransactionReporter transactionReporter;
@@ -98,7 +100,10 @@ final class LeaderTerm {
         this.isolationMonitor = isolationMonitor;
         this.log = log;
         this.batcher = new CommandBatcher(environment, log, state.processor(), this::countRunningPushes);
-        this.context = new LeaderContext(environment, rpc, batcher, new YieldingExecutor(environment.scheduler()));
+        this.heartbeats = new HeartbeatTracker(state.nodes());
+        this.slowNodes = new SlowNodeTracker(state.nodes(), heartbeats);
+        this.context = new LeaderContext(
+                environment, rpc, batcher, new YieldingExecutor(environment.scheduler()), slowNodes::getSlowNodes);
         this.reservations = new ReservationService(
                 environment.scheduler(), batcher, state.transactionCommands(), state.transactions());
         this.pushes = new PushRequestService(
@@ -109,7 +114,6 @@ final class LeaderTerm {
                 state.labels(),
                 this::checkRunning,
                 config.maxPushMessagesPerSecond());
-        this.heartbeats = new HeartbeatTracker(state.nodes());
         this.preparedParts = new PreparedPartRepairer(
                 environment.scheduler(), rpc, state.nodes(), state.tablets(), state.transactions(), heartbeats);
         this.silentNodes = new SilentNodeTracker(state.nodes(), heartbeats);
@@ -140,6 +144,7 @@ final class LeaderTerm {
                 new LogTimeRecorder(state.processor().getStore()),
                 new LivenessMonitor(state.nodes(), heartbeats, config.nodeTimeout(), batcher.getLogTimeMillis()),
                 silentNodes,
+                slowNodes,
                 isolationMonitor.startTerm(log),
                 state.reaper(),
                 transactionReporter,
@@ -231,7 +236,8 @@ final class LeaderTerm {
                         .needsAllSizes(),
                 state.feed().getLastEventIndex(heartbeat.incarnation().nodeId()),
                 routineTasks.renewIdlePoll(heartbeat.incarnation(), batcher.getLogTimeMillis()),
-                silentNodes.getNodeIds());
+                silentNodes.getNodeIds(),
+                slowNodes.getSlowNodes());
     }
 
     StatusReporter getStatusReporter() {

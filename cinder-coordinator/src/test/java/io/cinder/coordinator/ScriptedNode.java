@@ -103,7 +103,8 @@ final class ScriptedNode {
                 process.getEnvironment().wallClock().millis(),
                 refusesLoads,
                 reclaimableBytes,
-                refusesCopies);
+                refusesCopies,
+                /* taskDelayMicros= */ 0);
     }
 
     private void sendHeartbeats() {

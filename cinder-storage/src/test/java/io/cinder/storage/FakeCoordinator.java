@@ -274,7 +274,8 @@ final class FakeCoordinator {
                 fullReport != 0 && fullReport < known.firstSequenceNumber(),
                 events.size(),
                 /* hasNoRoutineTasks= */ true,
-                List.of());
+                List.of(),
+                null);
     }
 
     private boolean isDurableOnMajority(long commitIndex, VersionBinding binding) {

@@ -2,8 +2,10 @@ package io.cinder.testkit;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import io.cinder.core.runtime.DelayMeter;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Workers;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -28,6 +30,7 @@ final class SimulatedWorkers implements Workers {
     private final @Nullable SimulatedHardware hardware;
     private final Multiset<WorkClass> busyThreads = EnumMultiset.create(WorkClass.class);
     private final Map<WorkClass, Queue<Runnable>> waitingTasks = new EnumMap<>(WorkClass.class);
+    private final DelayMeter taskDelays = new DelayMeter();
     private Set<WorkClass> stalledClasses = Set.of();
     private boolean runningTask;
     private long blockedNanos;
@@ -52,6 +55,12 @@ final class SimulatedWorkers implements Workers {
     @Override
     public int getParallelism(WorkClass workClass) {
         return PARALLELISM;
+    }
+
+    /// Counts the two random delays of the tasks of all classes.
+    @Override
+    public Duration getTaskDelay() {
+        return taskDelays.getMeanDelay(scheduler.getNanoTime());
     }
 
     void stallTasks(Set<WorkClass> workClasses) {
@@ -81,9 +90,12 @@ final class SimulatedWorkers implements Workers {
             return;
         }
         busyThreads.add(workClass);
-        scheduler.scheduleNanos(delayNanos.getAsLong(), () -> {
+        long startDelayNanos = delayNanos.getAsLong();
+        scheduler.scheduleNanos(startDelayNanos, () -> {
             Runnable completion = runTask(task, result);
-            scheduler.scheduleNanos(blockedNanos + delayNanos.getAsLong(), () -> {
+            long endDelayNanos = delayNanos.getAsLong();
+            scheduler.scheduleNanos(blockedNanos + endDelayNanos, () -> {
+                taskDelays.recordDelay(startDelayNanos + endDelayNanos, scheduler.getNanoTime());
                 busyThreads.remove(workClass);
                 Optional.ofNullable(waiting.poll()).ifPresent(Runnable::run);
                 completion.run();

@@ -204,7 +204,8 @@ final class LightweightNode implements PublishSubscriber.Applier {
                                 context.environment().wallClock().millis(),
                                 /* refusesLoads= */ false,
                                 /* reclaimableBytes= */ 0,
-                                /* refusesCopies= */ false),
+                                /* refusesCopies= */ false,
+                                /* taskDelayMicros= */ 0),
                         HEARTBEAT_INTERVAL)
                 .thenAccept(response -> subscriber.recordEventIndex(response.eventIndex()));
         getScheduler().schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeats(subscriber));

@@ -194,7 +194,8 @@ final class EmptyNode {
                 process.getEnvironment().wallClock().millis(),
                 /* refusesLoads= */ false,
                 /* reclaimableBytes= */ 0,
-                /* refusesCopies= */ false);
+                /* refusesCopies= */ false,
+                /* taskDelayMicros= */ 0);
         var _ = client.call(heartbeat, HEARTBEAT_INTERVAL);
     }
 }

@@ -1,5 +1,6 @@
 package io.cinder.core.runtime;
 
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,12 @@ public interface Workers {
 
     /// Returns how many tasks of `workClass` can run at once.
     int getParallelism(WorkClass workClass);
+
+    /// Returns how long the recent `LOAD` and `LOG_IO` tasks have waited on average: for a thread, for a processor, and
+    /// for the event loop to take their result. Waiting for a disk does not count.
+    default Duration getTaskDelay() {
+        return Duration.ZERO;
+    }
 
     /// Makes bulk work yield, because a load on another node waits for this one.
     default void recordRemoteLoad() {}

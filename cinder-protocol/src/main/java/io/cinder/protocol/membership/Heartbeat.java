@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /// @param reclaimableBytes what the node frees by itself before its disks are full, as of `appliedIndex`; 0 up to
 ///     release 0.2.0
 /// @param refusesCopies whether no disk can store what repair fetches; false up to release 0.2.0
+/// @param taskDelayMicros see `Workers.getTaskDelay`; 0 up to release 0.3.0
 @TypeId(131)
 public record Heartbeat(
         NodeIncarnation incarnation,
@@ -37,7 +38,8 @@ public record Heartbeat(
         long epochMillis,
         boolean refusesLoads,
         long reclaimableBytes,
-        boolean refusesCopies)
+        boolean refusesCopies,
+        int taskDelayMicros)
         implements LeaderRequest<Heartbeat.Response> {
     /// Changes to the set of replicas with gaps.
     ///
@@ -65,6 +67,7 @@ public record Heartbeat(
     /// @param eventIndex the log index of the newest publish event for the node, or 0 if the leader knows none
     /// @param hasNoRoutineTasks the node need not poll for routine load tasks until a later response clears this
     /// @param silentNodeIds the nodes whose heartbeats have stopped, but that are not declared dead yet
+    /// @param slowNodes null up to release 0.3.0
     public record Response(
             boolean needsAllGaps,
             long metadataVersion,
@@ -72,5 +75,6 @@ public record Heartbeat(
             boolean needsAllSizes,
             long eventIndex,
             boolean hasNoRoutineTasks,
-            List<NodeId> silentNodeIds) {}
+            List<NodeId> silentNodeIds,
+            @Nullable SlowNodes slowNodes) {}
 }

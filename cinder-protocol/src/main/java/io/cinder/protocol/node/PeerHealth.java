@@ -4,6 +4,7 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeState;
+import io.cinder.protocol.membership.SlowNodes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +37,7 @@ public final class PeerHealth {
     private final Map<NodeId, Response> lastResponses = new ConcurrentHashMap<>();
     private final Map<NodeId, PeerWriteQueue> writeQueues = new HashMap<>();
     private Consumer<NodeId> suspicionListener = _ -> {};
+    private volatile SlowNodes slowNodes = SlowNodes.NONE;
 
     public PeerHealth(Scheduler scheduler, Function<NodeId, Optional<NodeDescriptor>> findNode) {
         this.scheduler = scheduler;
@@ -57,6 +59,15 @@ public final class PeerHealth {
     /// @param requestNanos when the answered request was sent
     public void recordResponse(NodeId nodeId, long requestNanos) {
         lastResponses.put(nodeId, new Response(requestNanos, scheduler.getNanoTime()));
+    }
+
+    public void setSlowNodes(SlowNodes current) {
+        slowNodes = current;
+    }
+
+    /// Returns [SlowNodes#getSlowdown] as of the last heartbeat, for this node too.
+    public double getSlowdown(NodeId nodeId) {
+        return slowNodes.getSlowdown(nodeId);
     }
 
     public PeerWriteQueue getWriteQueue(NodeId nodeId) {

@@ -7,6 +7,7 @@ import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.membership.SlowNodes;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.storage.StorageStatistics;
 import io.cinder.storage.checkpoint.DurableState;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,7 +89,9 @@ public final class HeartbeatSender {
                 context.environment().wallClock().millis(),
                 statistics.refusesLoads(),
                 statistics.reclaimableBytes(),
-                statistics.refusesCopies());
+                statistics.refusesCopies(),
+                (int) TimeUnit.MICROSECONDS.convert(
+                        context.environment().workers().getTaskDelay()));
         Futures.addCallback(
                 context.coordinator().call(heartbeat, HEARTBEAT_TIMEOUT),
                 context.environment().scheduler(),
@@ -129,6 +133,7 @@ public final class HeartbeatSender {
         response.silentNodeIds().stream()
                 .filter(nodeId -> !nodeId.equals(context.incarnation().nodeId()))
                 .forEach(context.peerHealth()::suspectNode);
+        context.peerHealth().setSlowNodes(Objects.requireNonNullElse(response.slowNodes(), SlowNodes.NONE));
         onResponse.accept(response);
         if (response.needsAllSizes()) {
             sizes.startFullReport();

@@ -6,9 +6,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ticker;
 import com.google.common.math.IntMath;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.cinder.core.runtime.DelayMeter;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Workers;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -40,6 +44,8 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     /// The threads that a pool can have beside its own, per processor.
     private static final int MAX_DETACHED_TASKS_PER_PROCESSOR = 16;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private static final ScopedValue<RunningTask> CURRENT_TASK = ScopedValue.newInstance();
 
@@ -82,6 +88,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
     private final int processorCount;
     private final WorkPacer bulkPacer;
     private final WorkPacer backlogPacer;
+    private final DelayMeter taskDelays = new DelayMeter();
     private final Map<WorkClass, ThreadPoolExecutor> pools = new ConcurrentHashMap<>();
 
     public PooledWorkers(Scheduler scheduler, int processorCount) {
@@ -108,13 +115,22 @@ public final class PooledWorkers implements Workers, AutoCloseable {
             backlogPacer.recordClientTask();
         }
         CompletableFuture<T> result = new CompletableFuture<>();
+        long submitNanos = System.nanoTime();
         requireNonNull(pools.get(workClass)).execute(() -> {
             try (var running = new RunningTask(workClass)) {
+                long startNanos = readWorkClock(workClass);
                 T value = ScopedValue.where(CURRENT_TASK, running).call(task::call);
+                long workNanos = readWorkClock(workClass) - startNanos;
                 if (workClass == WorkClass.BACKLOG || workClass == WorkClass.DISK_BACKLOG) {
                     paceStep(backlogPacer);
                 }
-                scheduler.execute(() -> result.complete(value));
+                scheduler.execute(() -> {
+                    if (workClass == WorkClass.LOAD || workClass == WorkClass.LOG_IO) {
+                        long nowNanos = System.nanoTime();
+                        taskDelays.recordDelay(nowNanos - submitNanos - workNanos, nowNanos);
+                    }
+                    result.complete(value);
+                });
             } catch (Exception failure) {
                 scheduler.execute(() -> result.completeExceptionally(failure));
             } catch (Error fatalError) {
@@ -136,6 +152,11 @@ public final class PooledWorkers implements Workers, AutoCloseable {
             // Half of the processors stay free for the work on which a client waits.
             case BACKLOG, DISK_BACKLOG, BACKGROUND, COPY, BULK_IO -> Math.max(2, processorCount / 2);
         };
+    }
+
+    @Override
+    public Duration getTaskDelay() {
+        return taskDelays.getMeanDelay(System.nanoTime());
     }
 
     @Override
@@ -202,6 +223,11 @@ public final class PooledWorkers implements Workers, AutoCloseable {
                 (task, _) -> forwardTask(workClass, task));
         pool.allowCoreThreadTimeOut(true);
         return pool;
+    }
+
+    /// A `LOAD` task never blocks, so all but its CPU time is a delay: preemption, stolen time or a collection pause.
+    private static long readWorkClock(WorkClass workClass) {
+        return workClass == WorkClass.LOAD ? THREADS.getCurrentThreadCpuTime() : System.nanoTime();
     }
 
     private static void paceStep(WorkPacer pacer) {
