@@ -1,5 +1,6 @@
 package io.cinder.core.schema;
 
+import com.google.common.collect.Iterables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import java.util.List;
@@ -136,6 +137,13 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> fiel
     /// Returns the type of the keys of a MAP.
     public DataType getKeyType() {
         return fields.getFirst().type();
+    }
+
+    /// Returns the index of a field of a STRUCT, ignoring letter case, or -1.
+    public int findFieldIndex(String name) {
+        return kind == TypeKind.STRUCT
+                ? Iterables.indexOf(fields, field -> field.name().equalsIgnoreCase(name))
+                : -1;
     }
 
     /// Returns the fields at all depths.

@@ -22,12 +22,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /// Converts the values of one Parquet column chunk into vectors. Not thread-safe.
-final class ColumnChunkReader {
-    /// Receives the rows whose value does not fit.
-    interface RejectionHandler {
-        void rejectValue(int row, Column column, @Nullable Object value, String cause);
-    }
-
+final class ColumnChunkReader implements FieldReader {
     /// Bounds the memory, and the cost per batch, of a large dictionary.
     private static final int MAX_KNOWN_CODE_COUNT = 1 << 15;
 
@@ -57,15 +52,16 @@ final class ColumnChunkReader {
         scaling = IntegerScaling.of(sourceType, column.type(), caster.timeZone());
     }
 
-    void startBatch(ColumnVector emptyVector, int maxRowCount) {
+    @Override
+    public void startBatch(ColumnVector emptyVector, int maxRowCount) {
         if (emptyVector instanceof StringVector strings) {
             interner.reset(strings.getDictionary(), maxRowCount);
             Arrays.fill(knownCodes, 0);
         }
     }
 
-    /// Returns the rows that remain in the current page, after reading the next page if there are none.
-    int prepareRows() throws IOException {
+    @Override
+    public int prepareRows() throws IOException {
         if (currentPage == null || pageIndex == currentPage.size()) {
             // The page may be too large to keep beside the next one.
             currentPage = null;
@@ -75,13 +71,13 @@ final class ColumnChunkReader {
         return currentPage.size() - pageIndex;
     }
 
-    /// Returns an upper bound on the binary values of the next `rowCount` rows, which [#prepareRows] must cover.
-    long getMaxStringBytes(int rowCount) {
+    @Override
+    public long getMaxStringBytes(int rowCount) {
         return values.getMaxStringBytes(requireNonNull(currentPage), pageIndex, rowCount);
     }
 
-    /// Converts at most [PhysicalValues#MAX_VALUE_COUNT] rows, which [#prepareRows] must cover.
-    void readRows(ColumnVector vector, int firstRow, int endRow, RejectionHandler handler) {
+    @Override
+    public void readRows(ColumnVector vector, int firstRow, int endRow, RejectionHandler handler) {
         interner.reviewHitRate(endRow - firstRow);
         convertValues(requireNonNull(currentPage), endRow - firstRow, vector, firstRow, handler);
         pageIndex += endRow - firstRow;
@@ -108,10 +104,8 @@ final class ColumnChunkReader {
                 } else if (dictionaryIndexes != null) {
                     rememberCode(dictionaryIndexes[index], ((StringVector) vector).getCodes()[row]);
                 }
-            } else if (column.nullable()) {
-                vector.setNull(row);
             } else {
-                handler.rejectValue(row, column, null, "the value is NULL, but the column is NOT NULL");
+                FieldReader.writeNull(column, vector, row, handler);
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.cinder.format.parquet;
 
+import com.google.common.collect.Streams;
 import dev.hardwood.internal.reader.footer.ParquetMetadataReader;
 import dev.hardwood.internal.schema.LeafAnnotation;
 import dev.hardwood.metadata.ColumnChunk;
@@ -12,14 +13,18 @@ import dev.hardwood.schema.SchemaNode;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
 import io.cinder.format.InputPlan;
 import io.cinder.format.convert.DeleteFlag;
 import io.cinder.format.convert.FieldMapping;
+import io.cinder.format.convert.UntypedFields;
+import io.cinder.format.value.ValueCaster;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +46,8 @@ public final class ParquetReader {
         LIBRARY_LOG.setLevel(Level.SEVERE);
     }
 
-    private record SourceColumn(int columnIndex, ColumnSchema schema, SourceType type) {}
+    /// @param leafTypes for each leaf of `shape`
+    private record SourceColumn(int columnIndex, FieldShape shape, List<SourceType> leafTypes) {}
 
     private final InputPlan plan;
     private final RandomAccessInput file;
@@ -84,30 +90,59 @@ public final class ParquetReader {
     }
 
     private RowGroupReader createReader(RowGroup group, ScratchSpace scratch) throws IOException {
-        int windowBytes = TOTAL_WINDOW_BYTES / Math.max(1, sourceColumns.size());
         List<ColumnChunk> chunks = sourceColumns.stream()
-                .map(source -> getColumnChunk(group, source.schema()))
+                .flatMap(source -> source.shape().leaves().stream())
+                .map(leaf -> getColumnChunk(group, leaf))
                 .toList();
+        int windowBytes = TOTAL_WINDOW_BYTES / Math.max(1, chunks.size());
         var input = new CheckedInput(
                 file.hasSlowRequests() ? new CoalescedInput(file, chunks, windowBytes, scratch) : file, _ -> {});
-        Map<Integer, ColumnChunkReader> readers = new LinkedHashMap<>();
+        Function<ColumnSchema, ColumnPages> openPages =
+                leaf -> new ColumnPages(input, leaf, getColumnChunk(group, leaf), windowBytes, writerName, scratch);
+        Map<Integer, FieldReader> readers = new LinkedHashMap<>();
         for (SourceColumn source : sourceColumns) {
-            var pages = new ColumnPages(
-                    input, source.schema(), getColumnChunk(group, source.schema()), windowBytes, writerName, scratch);
-            Column column = plan.getColumns().get(source.columnIndex());
-            readers.put(
-                    source.columnIndex(),
-                    new ColumnChunkReader(
-                            pages, new PhysicalValues(source.schema()), source.type(), column, plan.getCaster()));
+            readers.put(source.columnIndex(), createFieldReader(source, group, openPages, scratch));
         }
         return new RowGroupReader(plan.getColumns(), readers, group.numRows(), scratch);
+    }
+
+    private FieldReader createFieldReader(
+            SourceColumn source, RowGroup group, Function<ColumnSchema, ColumnPages> openPages, ScratchSpace scratch) {
+        Column column = plan.getColumns().get(source.columnIndex());
+        FieldShape shape = source.shape();
+        ValueCaster caster = plan.getCaster();
+        if (shape.kind() == FieldShape.Kind.LEAF) {
+            ColumnSchema leaf = shape.leaves().getFirst();
+            return new ColumnChunkReader(
+                    openPages.apply(leaf),
+                    new PhysicalValues(leaf),
+                    source.leafTypes().getFirst(),
+                    column,
+                    caster);
+        }
+        List<LeafCursor> cursors = Streams.zip(
+                        shape.leaves().stream(),
+                        source.leafTypes().stream(),
+                        (leaf, type) -> new LeafCursor(
+                                leaf,
+                                openPages.apply(leaf),
+                                type,
+                                getColumnChunk(group, leaf).metaData().numValues()))
+                .toList();
+        return new NestedFieldReader(
+                new ValueAssembler(shape, cursors, caster),
+                column,
+                caster.createCanonicalizer(shape.target()),
+                group.numRows(),
+                scratch);
     }
 
     private static ColumnChunk getColumnChunk(RowGroup group, ColumnSchema schema) {
         return group.columns().stream()
                 .skip(schema.columnIndex())
                 .findFirst()
-                .filter(chunk -> chunk.metaData() != null && chunk.metaData().numValues() == group.numRows())
+                .filter(chunk -> chunk.metaData() != null
+                        && (schema.maxRepetitionLevel() > 0 || chunk.metaData().numValues() == group.numRows()))
                 .orElseThrow(() -> new CinderException(
                         ErrorCode.MALFORMED_INPUT,
                         "Parquet column %s does not have one value for each of the %d rows of its row group"
@@ -133,9 +168,15 @@ public final class ParquetReader {
         for (int index = 0; index < plan.getColumns().size(); index++) {
             int field = mapping.fieldByColumn()[index];
             if (field != FieldMapping.ABSENT) {
-                ColumnSchema leaf = getFlatColumn(schema, fields.get(field));
-                checkAnnotation(leafElements.get(leaf.columnIndex()));
-                sourceColumns.add(new SourceColumn(index, leaf, SourceType.of(leaf, metadata.keyValueMetadata())));
+                FieldShape shape =
+                        describeField(fields.get(field), plan.getColumns().get(index));
+                shape.leaves().forEach(leaf -> checkAnnotation(leafElements.get(leaf.columnIndex())));
+                sourceColumns.add(new SourceColumn(
+                        index,
+                        shape,
+                        shape.leaves().stream()
+                                .map(leaf -> SourceType.of(leaf, metadata.keyValueMetadata()))
+                                .toList()));
             }
         }
         return sourceColumns;
@@ -183,12 +224,16 @@ public final class ParquetReader {
         return requestedNames.isEmpty() ? fields : selected;
     }
 
-    private static ColumnSchema getFlatColumn(FileSchema schema, SchemaNode field) {
-        if (field instanceof SchemaNode.PrimitiveNode leaf && leaf.maxRepetitionLevel() == 0) {
-            return schema.getColumn(leaf.columnIndex());
+    /// An expression gets a nested field without a column as JSON text.
+    private static FieldShape describeField(SchemaNode field, Column column) {
+        DataType type = column.type();
+        FieldShape shape = FieldShape.of(field, type.isNested() ? type : DataType.JSON);
+        if (shape.kind() != FieldShape.Kind.LEAF && !type.isNested() && !type.equals(UntypedFields.TYPE)) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "Parquet column %s is a list, map or struct, which needs an ARRAY, MAP, STRUCT or JSON column, not %s"
+                            .formatted(field.name(), type));
         }
-        throw new CinderException(
-                ErrorCode.UNSUPPORTED,
-                "Parquet column " + field.name() + " is a list, map or struct; only flat columns can be loaded");
+        return shape;
     }
 }

@@ -25,7 +25,7 @@ public final class RowGroupReader {
 
     private final List<Column> columns;
     /// Has no entry for a column that the file lacks.
-    private final Map<Integer, ColumnChunkReader> readersByColumnIndex;
+    private final Map<Integer, FieldReader> readersByColumnIndex;
     private final ScratchSpace scratch;
     private final BitSet rejectedRows = new BitSet();
     private final InvalidRows invalidRows = new InvalidRows();
@@ -36,10 +36,7 @@ public final class RowGroupReader {
     private long longRowBytes;
 
     RowGroupReader(
-            List<Column> columns,
-            Map<Integer, ColumnChunkReader> readersByColumnIndex,
-            long rowCount,
-            ScratchSpace scratch) {
+            List<Column> columns, Map<Integer, FieldReader> readersByColumnIndex, long rowCount, ScratchSpace scratch) {
         this.scratch = scratch;
         this.columns = columns;
         this.readersByColumnIndex = readersByColumnIndex;
@@ -89,7 +86,7 @@ public final class RowGroupReader {
         int rowCount = 0;
         while (rowCount < maxRowCount && sumStringBytes(batch) < BATCH_STRING_BYTES) {
             int endRow = rowCount + prepareStep(Math.min(PhysicalValues.MAX_VALUE_COUNT, maxRowCount - rowCount));
-            for (Map.Entry<Integer, ColumnChunkReader> entry : readersByColumnIndex.entrySet()) {
+            for (Map.Entry<Integer, FieldReader> entry : readersByColumnIndex.entrySet()) {
                 entry.getValue()
                         .readRows(
                                 batch.getVector(entry.getKey()),
@@ -113,7 +110,7 @@ public final class RowGroupReader {
     /// Returns how many rows all columns have in their current pages, with at most half the strings of a batch.
     private int prepareStep(int maxRowCount) throws IOException {
         int rowCount = maxRowCount;
-        for (ColumnChunkReader reader : readersByColumnIndex.values()) {
+        for (FieldReader reader : readersByColumnIndex.values()) {
             rowCount = Math.min(rowCount, reader.prepareRows());
         }
         long sizeBytes = sumMaxStringBytes(rowCount);
@@ -132,7 +129,7 @@ public final class RowGroupReader {
 
     private long sumMaxStringBytes(int rowCount) {
         long sizeBytes = 0;
-        for (ColumnChunkReader reader : readersByColumnIndex.values()) {
+        for (FieldReader reader : readersByColumnIndex.values()) {
             sizeBytes += reader.getMaxStringBytes(rowCount);
         }
         return sizeBytes;

@@ -2,6 +2,7 @@ package io.cinder.format.parquet;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.google.common.primitives.Bytes;
 import dev.hardwood.internal.DecodeExecutor;
 import dev.hardwood.internal.metadata.DataPageHeader;
 import dev.hardwood.internal.metadata.PageHeader;
@@ -56,7 +57,8 @@ final class SpilledPages {
     PageDecoder.DecodedPage readPage() {
         Location location = locations.remove();
         // The bytes, the decoder's copy of them, and the levels and offsets.
-        long sizeBytes = 2L * location.length() + 2L * Integer.BYTES * location.valueCount();
+        long sizeBytes = 2L * location.length()
+                + (schema.maxRepetitionLevel() > 0 ? 4L : 2L) * Integer.BYTES * location.valueCount();
         scratch.addBytes(sizeBytes - chargedBytes);
         chargedBytes = sizeBytes;
         var dataHeader = new DataPageHeader(
@@ -86,14 +88,16 @@ final class SpilledPages {
     /// Appends values to the pages.
     final class Writer {
         private final PhysicalValues source = new PhysicalValues(schema);
-        private final BitSet presentRows = new BitSet();
+        private final Levels repetitionLevels = new Levels(schema.maxRepetitionLevel());
+        private final Levels definitionLevels = new Levels(schema.maxDefinitionLevel());
         private final BitSet booleans = new BitSet();
         private ByteBuffer values = allocateBuffer(pageBytes);
         private int rowCount;
         private int booleanCount;
 
         void addPage(PageDecoder.DecodedPage page) {
-            int[] levels = page.definitionLevels();
+            int[] repetitions = page.repetitionLevels();
+            int[] definitions = page.definitionLevels();
             int start = 0;
             while (start < page.size()) {
                 int count = Math.min(page.size() - start, PhysicalValues.MAX_VALUE_COUNT);
@@ -105,7 +109,10 @@ final class SpilledPages {
                 scratch.addBytes(copyBytes);
                 source.decodeRows(page, start, count);
                 for (int index = 0; index < count; index++) {
-                    addRow(index, levels == null || levels[start + index] != 0);
+                    addRow(
+                            index,
+                            repetitions == null ? 0 : repetitions[start + index],
+                            definitions == null ? schema.maxDefinitionLevel() : definitions[start + index]);
                 }
                 scratch.addBytes(-copyBytes);
                 start += count;
@@ -117,23 +124,19 @@ final class SpilledPages {
                 return;
             }
             byte[] packedBooleans = packBits(booleans, booleanCount);
-            byte[] levels = packBits(presentRows, rowCount);
-            ByteBuffer body =
-                    allocateBuffer(MAX_LEVEL_HEADER_BYTES + levels.length + packedBooleans.length + values.position());
-            if (schema.maxDefinitionLevel() > 0) {
-                putLevels(levels, body);
-            }
-            body.put(packedBooleans).put(values.flip()).flip();
+            byte[] levels = Bytes.concat(repetitionLevels.takeRun(rowCount), definitionLevels.takeRun(rowCount));
+            ByteBuffer body = allocateBuffer(levels.length + packedBooleans.length + values.position());
+            body.put(levels).put(packedBooleans).put(values.flip()).flip();
             int length = body.remaining();
             locations.add(new Location(scratch.writeBytes(body), length, rowCount));
             values = values.capacity() == pageBytes ? values.clear() : allocateBuffer(pageBytes);
-            presentRows.clear();
             booleans.clear();
             rowCount = 0;
             booleanCount = 0;
         }
 
-        private void addRow(int index, boolean isPresent) {
+        private void addRow(int index, int repetitionLevel, int definitionLevel) {
+            boolean isPresent = definitionLevel == schema.maxDefinitionLevel();
             int length = isPresent && source.getArray() instanceof BinaryBatchValues binary
                     ? Integer.BYTES + binary.end(index) - binary.start(index)
                     : Long.BYTES;
@@ -142,7 +145,8 @@ final class SpilledPages {
                 flushPage();
                 values = length > pageBytes ? allocateBuffer(length) : values;
             }
-            presentRows.set(rowCount++, isPresent);
+            repetitionLevels.setLevel(rowCount, repetitionLevel);
+            definitionLevels.setLevel(rowCount++, definitionLevel);
             if (isPresent) {
                 putValue(index);
             }
@@ -167,14 +171,40 @@ final class SpilledPages {
         }
     }
 
-    /// Writes one bit-packed run, whose header is a varint of its groups of eight, after the length of both.
-    private static void putLevels(byte[] levels, ByteBuffer emptyBody) {
-        emptyBody.position(Integer.BYTES);
-        int header = (levels.length << 1) | 1;
-        for (; header >= 0x80; header >>>= 7) {
-            emptyBody.put((byte) (header | 0x80));
+    /// The repetition or definition levels of one page.
+    private static final class Levels {
+        private final BitSet bits = new BitSet();
+        private final int bitWidth;
+
+        Levels(int maxLevel) {
+            bitWidth = Integer.SIZE - Integer.numberOfLeadingZeros(maxLevel);
         }
-        emptyBody.put((byte) header).put(levels).putInt(0, emptyBody.position() - Integer.BYTES);
+
+        void setLevel(int index, int level) {
+            for (int bit = 0; bit < bitWidth; bit++) {
+                bits.set(index * bitWidth + bit, (level >>> bit & 1) != 0);
+            }
+        }
+
+        /// Removes the levels, and returns them as one bit-packed run, whose header is a varint of its groups of eight,
+        /// after the length of both. A column whose only level is 0 stores none.
+        byte[] takeRun(int count) {
+            if (bitWidth == 0) {
+                return new byte[0];
+            }
+            int groupCount = Math.ceilDiv(count, Byte.SIZE);
+            ByteBuffer run = allocateBuffer(MAX_LEVEL_HEADER_BYTES + groupCount * bitWidth)
+                    .position(Integer.BYTES);
+            int header = (groupCount << 1) | 1;
+            for (; header >= 0x80; header >>>= 7) {
+                run.put((byte) (header | 0x80));
+            }
+            run.put((byte) header).put(packBits(bits, groupCount * bitWidth * Byte.SIZE));
+            bits.clear();
+            byte[] bytes = new byte[run.position()];
+            run.putInt(0, bytes.length - Integer.BYTES).get(0, bytes);
+            return bytes;
+        }
     }
 
     private static byte[] packBits(BitSet bits, int count) {

@@ -19,10 +19,7 @@ import io.cinder.format.TestData;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,7 +27,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -183,15 +179,7 @@ class ParquetReaderTest {
     }
 
     private byte[] writeFile(String query, String codec) throws SQLException, IOException {
-        Properties properties = new Properties();
-        properties.setProperty("autoinstall_known_extensions", "false");
-        properties.setProperty("autoload_known_extensions", "false");
-        Path file = directory.resolve("rows.parquet");
-        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:", properties);
-                Statement statement = connection.createStatement()) {
-            statement.execute("COPY (%s) TO '%s' (FORMAT parquet, COMPRESSION %s)".formatted(query, file, codec));
-        }
-        return Files.readAllBytes(file);
+        return DuckDbFiles.writeFile(directory, query, codec);
     }
 
     private List<List<Object>> readRows(byte[] file, List<Column> columns, Map<String, String> otherOptions)
