@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChunkParser {
     private final Workspace workspace = new Workspace();
     private IntToLongFunction lineOfOffset = _ -> 0;
+    private byte[] rowBuffer = {};
     private RowExclusion nextExclusion = RowExclusion.NONE;
 
     /// Sets the filter for the next call that parses, and only for that.
@@ -137,6 +138,16 @@ public final class ChunkParser {
         return lineOfOffset.applyAsLong(workspace.getRowOffset(rowIndex));
     }
 
+    /// Returns the position of a row of the last batch in its input buffer.
+    public int getRowOffset(int rowIndex) {
+        return workspace.getRowOffset(rowIndex);
+    }
+
+    /// Returns the input buffer of the last batch.
+    byte[] getRowBuffer() {
+        return rowBuffer;
+    }
+
     /// @param finish converts the last rows
     private ParseResult parseRecords(InputChunk chunk, BatchBuilder builder, Runnable finish) {
         TextFormat.Records records = chunk.records();
@@ -163,7 +174,8 @@ public final class ChunkParser {
                 chunk.buffer(), Math.max(expectedBytes, records.end() - records.start()), records.tokenizerFactory());
     }
 
-    private BatchBuilder createBuilder(InputPlan plan, BatchBuilder.Source source, ColumnBatch batch) {
+    BatchBuilder createBuilder(InputPlan plan, BatchBuilder.Source source, ColumnBatch batch) {
+        rowBuffer = source.buffer();
         var builder = new BatchBuilder(source, plan.getColumns(), plan.getCaster(), batch, workspace);
         builder.setExclusion(nextExclusion);
         nextExclusion = RowExclusion.NONE;
@@ -182,7 +194,7 @@ public final class ChunkParser {
     }
 
     /// Counts the messages that start at or before `offset`. Empty messages share their start with the next one.
-    private static int countMessagesThrough(int[] offsets, int messageCount, int offset) {
+    static int countMessagesThrough(int[] offsets, int messageCount, int offset) {
         int index = Arrays.binarySearch(offsets, 0, messageCount, offset);
         int count = index < 0 ? -index - 1 : index;
         while (count < messageCount && offsets[count] <= offset) {

@@ -75,7 +75,7 @@ record ColumnsOption(List<String> fieldNames, List<String> assignments) {
     }
 
     /// Splits at the commas outside parentheses and quotes.
-    private static List<String> splitItems(String text) {
+    static List<String> splitItems(String text) {
         List<String> items = new ArrayList<>();
         int itemStart = 0;
         int depth = 0;

@@ -3,6 +3,7 @@ package io.cinder.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import io.cinder.format.convert.FieldMapping;
 import io.cinder.format.convert.FieldMarkers;
 import io.cinder.format.csv.CsvSyntax;
@@ -57,7 +58,8 @@ public record InputOptions(
         @Nullable Boolean skipUnknownKeys,
         ValueSyntax valueSyntax,
         @Nullable ZoneId timeZone,
-        ChangeOptions changes) {
+        ChangeOptions changes,
+        List<ChildTable> childTables) {
 
     /// Reads the options under their Doris and StarRocks names, in any spelling, and ignores other entries.
     public static InputOptions parse(Map<String, String> options, InputDialect dialect) {
@@ -100,7 +102,8 @@ public record InputOptions(
                 skipUnknownKeys,
                 valueSyntax,
                 timeZone,
-                changes);
+                changes,
+                childTables);
     }
 
     /// Returns whether the n-th field or path of the input stands for the n-th column of the table.
@@ -110,6 +113,10 @@ public record InputOptions(
 
     public boolean hasExpressions() {
         return !assignments.isEmpty() || precedingFilter != null || where != null || changes.deleteCondition() != null;
+    }
+
+    public List<String> listChildTableNames() {
+        return Lists.transform(childTables, ChildTable::tableName);
     }
 
     /// Returns whether the input must pass through an [InputDecoder].
@@ -156,6 +163,8 @@ public record InputOptions(
         appendOption(form, "time_rounding", valueSyntax.timeRounding(), RoundingMode.UNNECESSARY);
         appendOption(form, "parse_json_strings", valueSyntax.parsesJsonStrings(), false);
         appendOption(form, "timezone", timeZone == null ? null : timeZone.normalized(), null);
+        childTables.forEach(
+                child -> appendOption(form, "child_table", child.getCanonicalForm(normalizeExpression), null));
         return form.toString();
     }
 
@@ -187,8 +196,7 @@ public record InputOptions(
         appendOption(form, "header_lines", headerLineCount, 0);
     }
 
-    private static void appendOption(
-            StringBuilder form, String name, @Nullable Object value, @Nullable Object baseline) {
+    static void appendOption(StringBuilder form, String name, @Nullable Object value, @Nullable Object baseline) {
         if (value != null && !value.equals(baseline)) {
             String text = value.toString();
             form.append(';')

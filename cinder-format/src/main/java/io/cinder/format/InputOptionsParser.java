@@ -36,7 +36,7 @@ final class InputOptionsParser {
     /// Hints about the shape of JSON input, which the parser recognizes by itself with the same result.
     static final List<String> REDUNDANT_FLAGS =
             List.of("strip_outer_array", "read_json_by_line", "ignore_json_size", "fuzzy_parse", "num_as_string");
-    private static final JsonFactory JSON_FACTORY = new JsonFactory();
+    static final JsonFactory JSON_FACTORY = new JsonFactory();
 
     private final OptionReader reader;
     private final InputDialect dialect;
@@ -102,7 +102,8 @@ final class InputOptionsParser {
                 parseValueSyntax(chooseGroupingCheck(format, csvSyntax)),
                 reader.parseOption(ZoneId::of, "a time zone such as Asia/Shanghai or +08:00", "timezone", "time_zone")
                         .orElse(null),
-                ChangeOptions.parse(reader));
+                ChangeOptions.parse(reader),
+                ChildTablesParser.parseTables(reader));
         checkFormatSupport(options);
         return options;
     }
@@ -138,6 +139,11 @@ final class InputOptionsParser {
                         || (options.format() == InputFormat.JSON
                                 && options.jsonRoot().steps().isEmpty()),
                 "Option envelope=debezium requires format=json, and no json_root");
+        checkOption(
+                options.childTables().isEmpty()
+                        || (options.format() == InputFormat.JSON
+                                && options.changes().debezium() == null),
+                "Option child_tables requires format=json, and no envelope");
         checkOption(
                 options.format() != InputFormat.PARQUET || options.encoding().equals(UTF_8),
                 "Option encoding does not apply to format=parquet");

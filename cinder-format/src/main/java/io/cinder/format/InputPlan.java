@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
+import io.cinder.format.convert.ArrayRanges;
 import io.cinder.format.convert.DeleteFlag;
 import io.cinder.format.convert.FieldMapping;
 import io.cinder.format.convert.UntypedFields;
@@ -15,6 +16,7 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Input options bound to the columns that a load produces. Immutable, and shared by the threads of a load.
@@ -33,7 +35,7 @@ public final class InputPlan {
             ZoneId tableTimeZone) {
         this.options = options;
         this.sequenceName = sequenceName;
-        this.columns = columns;
+        this.columns = appendRangeColumns(columns, options);
         caster = new ValueCaster(
                 chooseSyntax(options.valueSyntax(), columns),
                 Objects.requireNonNullElse(options.timeZone(), tableTimeZone));
@@ -71,6 +73,7 @@ public final class InputPlan {
         return options;
     }
 
+    /// Returns the output columns, and then one of [ArrayRanges] for each child table.
     public List<Column> getColumns() {
         return columns;
     }
@@ -106,6 +109,15 @@ public final class InputPlan {
                                 || GroupingCheck.ALL_NUMBERS.appliesTo(type)
                                         != GroupingCheck.SMALL_SCALES.appliesTo(type));
         return checksAllNumbers ? syntax.withGroupingCheck(GroupingCheck.ALL_NUMBERS) : syntax;
+    }
+
+    static List<Column> appendRangeColumns(List<Column> columns, InputOptions options) {
+        return options.childTables().isEmpty()
+                ? columns
+                : Stream.concat(
+                                columns.stream(),
+                                options.childTables().stream().map(child -> ArrayRanges.createColumn(child.pathText())))
+                        .toList();
     }
 
     static FieldMapping mapFields(List<String> fieldNames, List<Column> columns) {

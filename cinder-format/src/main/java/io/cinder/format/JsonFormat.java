@@ -36,6 +36,9 @@ final class JsonFormat implements TextFormat {
             mapping = mapping.replaceFields(field -> paths.lastIndexOf(paths.get(field)));
         }
         PathTree tree = paths.isEmpty() ? PathTree.ofNames(fieldNames) : PathTree.ofPaths(paths);
+        for (ChildTable child : options.childTables()) {
+            mapping = mapping.appendColumn(tree.addPath(child.path()));
+        }
         // All keys of a flag share one field, because each field costs time in every row.
         for (DeleteFlag flag : List.of(DeleteFlag.CONNECTOR, DeleteFlag.CHANGE_CAPTURE)) {
             // A column with the name of a flag makes it data.
@@ -54,7 +57,10 @@ final class JsonFormat implements TextFormat {
                 options.jsonRoot().steps().isEmpty() ? null : PathTree.ofRoot(options.jsonRoot()),
                 Boolean.TRUE.equals(options.skipUnknownKeys())
                         ? null
-                        : new UnknownKeyCheck(tree, mapping.fieldCount(), indexColumnNames(mapping, columns)),
+                        : new UnknownKeyCheck(
+                                tree,
+                                mapping.fieldCount(),
+                                indexColumnNames(mapping, InputPlan.appendRangeColumns(columns, options))),
                 options.csvSyntax().lineDelimiter(),
                 !paths.isEmpty());
     }

@@ -55,15 +55,20 @@ public record ParseResult(
 
     /// Adds rows that another step rejected, which `rejections` has by line.
     public ParseResult addRejections(RejectionLog rejections) {
-        if (rejections.getRowCount() == 0) {
-            return this;
-        }
-        ParseResult added = of(0, rejections, line -> line, fatalError);
+        return rejections.getRowCount() == 0 ? this : addRejections(of(0, rejections, line -> line, null));
+    }
+
+    /// Adds the rejected rows of another step over the same lines.
+    public ParseResult addRejections(ParseResult added) {
         List<RejectedRow> firstRows = Stream.concat(rejectedRows.stream(), added.rejectedRows.stream())
                 .sorted(Comparator.comparingLong(RejectedRow::line))
                 .limit(RejectionLog.MAX_DETAIL_COUNT)
                 .toList();
-        return new ParseResult(lineCount, rejectedRowCount + added.rejectedRowCount, firstRows, added.fatalError);
+        return new ParseResult(
+                lineCount,
+                rejectedRowCount + added.rejectedRowCount,
+                firstRows,
+                fatalError != null ? fatalError : added.fatalError);
     }
 
     private static RejectedRow locateRow(IntToLongFunction lineOfOffset, int offset, RejectionLog.Detail detail) {

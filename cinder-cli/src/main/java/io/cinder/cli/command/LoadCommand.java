@@ -13,6 +13,7 @@ import io.cinder.client.ClientException;
 import io.cinder.client.PushResult;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.format.ChildTable;
 import io.cinder.format.OptionReader;
 import io.cinder.load.file.FileOptions;
 import io.cinder.load.push.PushOptions;
@@ -122,7 +123,8 @@ public final class LoadCommand extends BaseCommand {
         try (var client = new CinderClient(config.withTimeouts(config.attemptTimeout(), retryTimeout))) {
             var pusher = new FilePusher(client, nameParts.getFirst(), nameParts.getLast(), allowsReplacedFiles);
             Stream<FileReport> reports = files.size() > 1
-                            && isKeyTable(client, nameParts.getFirst(), nameParts.getLast())
+                            && streamTableNames(nameParts.getLast())
+                                    .anyMatch(table -> isKeyTable(client, nameParts.getFirst(), table))
                     ? files.stream()
                             .map(file -> outcomes.contains(Outcome.FAILED)
                                     ? new FileReport(
@@ -146,6 +148,12 @@ public final class LoadCommand extends BaseCommand {
                         outcomes.count(Outcome.SKIPPED),
                         outcomes.count(Outcome.FAILED));
         return outcomes.contains(Outcome.FAILED) ? 1 : 0;
+    }
+
+    /// Returns `table` and its child tables.
+    private Stream<String> streamTableNames(String table) {
+        return Stream.concat(
+                Stream.of(table), ChildTable.parseTables(options).stream().map(ChildTable::tableName));
     }
 
     private static boolean isKeyTable(CinderClient client, String database, String table) {

@@ -308,6 +308,7 @@ public final class BatchBuilder {
         for (int index = 0; index < boundByColumn.length; index++) {
             int field = mapping.fieldByColumn()[index];
             boolean isPlain = isPresent(field)
+                    && !ArrayRanges.isRangeColumn(columns.get(index))
                     && !tokenizer.getMarkers().needsTranslation(batch.getVector(index) instanceof StringVector);
             boundByColumn[index] =
                     isPlain ? Math.max(table.getRegularBound(field), RowConverter.NO_BOUND) : RowConverter.NO_BOUND;
@@ -323,6 +324,14 @@ public final class BatchBuilder {
 
     private void convertColumn(int columnIndex, int field) {
         Column column = columns.get(columnIndex);
+        if (ArrayRanges.isRangeColumn(column)) {
+            ArrayRanges.writeRanges(
+                    selectField(field, /* isString= */ false),
+                    column,
+                    (LongVector) batch.getVector(columnIndex),
+                    createRejectionHandler(columnIndex));
+            return;
+        }
         boolean isRequired = !column.nullable() && column.defaultValue() == null;
         if (isPresent(field) && (isRequired || !table.isRareField(field))) {
             getWriter(columnIndex, expectedRowCount)

@@ -1,6 +1,7 @@
 package io.cinder.format.convert;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Ints;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
@@ -60,6 +61,12 @@ public record FieldMapping(int fieldCount, int[] fieldByColumn, List<FlagField> 
         List<FlagField> flags = new ArrayList<>(deleteFlags);
         flags.add(new FlagField(fieldCount, flag));
         return new FieldMapping(fieldCount + 1, fieldByColumn, List.copyOf(flags));
+    }
+
+    /// Returns a mapping with one more column, which reads an existing field or the next one.
+    public FieldMapping appendColumn(int field) {
+        return new FieldMapping(
+                Math.max(fieldCount, field + 1), Ints.concat(fieldByColumn, new int[] {field}), deleteFlags);
     }
 
     /// Returns a mapping whose columns and delete flags read the field that `replacement` returns for their own.

@@ -1,13 +1,16 @@
 package io.cinder.format.convert;
 
+import com.google.common.primitives.Ints;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.Values;
 import io.cinder.format.value.Excerpts;
 import io.cinder.format.value.GroupingCheck;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Counts rejected rows, and keeps the details of those with the lowest offsets. Not thread-safe.
@@ -26,6 +29,8 @@ public final class RejectionLog {
 
     private final NavigableMap<Integer, Detail> detailsByOffset = new TreeMap<>();
     private Map.@Nullable Entry<Integer, Detail> fatalRow;
+    private int[] offsets = {};
+    private int offsetCount;
     private int rowCount;
     private int messageStart;
     private int messageRowCount;
@@ -50,8 +55,14 @@ public final class RejectionLog {
 
     /// Like [#addRow], for a record of `recordRowCount` rows.
     public void addRows(int offset, int recordRowCount, Supplier<Detail> detail) {
+        offsets = Ints.ensureCapacity(offsets, offsetCount + 1, offsetCount);
+        offsets[offsetCount++] = offset;
         rowCount += recordRowCount;
         messageRowCount += offset >= messageStart ? recordRowCount : 0;
+        addDetail(offset, detail);
+    }
+
+    private void addDetail(int offset, Supplier<Detail> detail) {
         if (detailsByOffset.size() == MAX_DETAIL_COUNT) {
             if (offset > detailsByOffset.lastKey()) {
                 return;
@@ -63,7 +74,10 @@ public final class RejectionLog {
 
     /// Adds the rows of `other`.
     public void addAll(RejectionLog other) {
-        other.detailsByOffset.forEach((offset, detail) -> addRows(offset, 0, () -> detail));
+        other.detailsByOffset.forEach((offset, detail) -> addDetail(offset, () -> detail));
+        offsets = Ints.ensureCapacity(offsets, offsetCount + other.offsetCount, offsetCount);
+        System.arraycopy(other.offsets, 0, offsets, offsetCount, other.offsetCount);
+        offsetCount += other.offsetCount;
         rowCount += other.rowCount;
         fatalRow = fatalRow != null ? fatalRow : other.fatalRow;
     }
@@ -71,6 +85,7 @@ public final class RejectionLog {
     public void clear() {
         detailsByOffset.clear();
         fatalRow = null;
+        offsetCount = 0;
         rowCount = 0;
         startMessage(0);
     }
@@ -83,6 +98,11 @@ public final class RejectionLog {
     /// Returns the number of rejected rows from the offset of the last [#startMessage] on.
     public int getMessageRowCount() {
         return messageRowCount;
+    }
+
+    /// Returns the offsets of all rejected records, in any order.
+    public IntStream streamOffsets() {
+        return Arrays.stream(offsets, 0, offsetCount);
     }
 
     public int getRowCount() {

@@ -65,6 +65,24 @@ public final class PathTree {
         return root;
     }
 
+    /// Returns the field that `path` selects, which is the next one unless the tree has that path. Call it before
+    /// [#addDeleteFlag].
+    public int addPath(JsonPath path) {
+        List<JsonPath.Step> steps = new ArrayList<>(path.steps());
+        if (normalizesKeys && steps.getFirst() instanceof JsonPath.Key(String name)) {
+            steps.set(0, new JsonPath.Key(FieldMapping.normalizeName(name)));
+        }
+        PathTree node = this;
+        for (JsonPath.Step step : steps) {
+            node = node.children.getOrDefault(step, UNUSED);
+        }
+        if (node.field != FieldMapping.ABSENT) {
+            return node.field;
+        }
+        addField(steps);
+        return branchIndexesByField.size() - 1;
+    }
+
     /// Makes `keys` set `flagField` in each object that the paths enter, unless a path has the key. They match as in
     /// [#ofNames]. Call it before the first lookup.
     public void addDeleteFlag(List<String> keys, int flagField) {

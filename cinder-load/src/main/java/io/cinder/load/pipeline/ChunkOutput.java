@@ -43,6 +43,7 @@ public final class ChunkOutput {
     private long sizeBytes;
     private long lastBatchBytes;
     private long mergedBytes;
+    private long otherBytes;
     private boolean limitsExpansion;
 
     /// @param firstPosition in a key table, that of the first row; the others follow in the order of their arrival
@@ -119,7 +120,7 @@ public final class ChunkOutput {
         sizeBytes += lastBatchBytes;
         // Doubling keeps the work linear if merges do not shrink the output.
         if (sizeBytes > 2 * Math.max(mergedBytes, workspace.getChunkBytes())) {
-            workspace.reserveOutput(2 * sizeBytes);
+            workspace.reserveOutput(otherBytes + 2 * sizeBytes);
             segments = workspace.mergeByTablet(schema, segments);
             mergedBytes = sumSizeBytes(segments);
             sizeBytes = mergedBytes;
@@ -136,6 +137,15 @@ public final class ChunkOutput {
                     "The strings that expressions compute for one chunk of the input take more than maxSizeBytes=%d; send fewer rows per load"
                             .formatted(maxSizeBytes));
         }
+    }
+
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /// Sets the size of the task's segments for other tables, which each reservation must include.
+    void setOtherBytes(long newOtherBytes) {
+        otherBytes = newOtherBytes;
     }
 
     public List<EncodedSegment> getSegments() {
@@ -176,7 +186,7 @@ public final class ChunkOutput {
         }
         // The encoder's buffer doubles, and the workspace covers it for one chunk.
         long bufferBytes = 2 * Math.max(0, stringBytes - workspace.getChunkBytes());
-        workspace.reserveOutput(sizeBytes + Math.max(lastBatchBytes, stringBytes) + bufferBytes);
+        workspace.reserveOutput(otherBytes + sizeBytes + Math.max(lastBatchBytes, stringBytes) + bufferBytes);
         if (copiedBytes > 2L * workspace.getChunkBytes()) {
             workspace.preventReuse();
         }

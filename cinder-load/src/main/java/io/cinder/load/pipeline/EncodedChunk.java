@@ -12,9 +12,11 @@ public record EncodedChunk(ParseResult parseResult, List<EncodedSegment> segment
     /// Returns the row counts. The input size is 0.
     public LoadCounters countRows() {
         long rowCount = 0;
+        long childRowCount = 0;
         for (EncodedSegment segment : segments) {
             rowCount += segment.rowCount();
+            childRowCount += segment.tableIndex() > 0 ? segment.rowCount() : 0;
         }
-        return new LoadCounters(rowCount, parseResult.rejectedRowCount(), unselectedRowCount, 0);
+        return new LoadCounters(rowCount, parseResult.rejectedRowCount(), unselectedRowCount, 0, childRowCount);
     }
 }

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import io.cinder.format.InputOptions;
 import io.cinder.protocol.metadata.TableDefinition;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +16,13 @@ final class EncoderCache {
 
     private static final int WEIGHT_PER_COLUMN = 10;
 
-    private record Key(InputOptions options, TableDefinition table) {
+    private record Key(InputOptions options, List<TableDefinition> tables) {
         int getWeight() {
             return options.toString().length()
-                    + WEIGHT_PER_COLUMN * table.schema().columns().size();
+                    + WEIGHT_PER_COLUMN
+                            * tables.stream()
+                                    .mapToInt(table -> table.schema().columns().size())
+                                    .sum();
         }
     }
 
@@ -33,8 +37,8 @@ final class EncoderCache {
     private volatile @Nullable Entry lastEntry;
 
     /// Never keeps an encoder in which `NOW()` has become a constant.
-    RowEncoder getEncoder(InputOptions options, TableDefinition table, Instant currentTime) {
-        var key = new Key(options, table);
+    RowEncoder getEncoder(InputOptions options, List<TableDefinition> tables, Instant currentTime) {
+        var key = new Key(options, tables);
         Entry last = lastEntry;
         if (last != null && last.key().equals(key)) {
             return last.encoder();
@@ -44,7 +48,7 @@ final class EncoderCache {
             lastEntry = new Entry(key, encoder);
             return encoder;
         }
-        encoder = new RowEncoder(options, table, Map.of(), currentTime);
+        encoder = new RowEncoder(options, tables, Map.of(), currentTime);
         if (!encoder.readsCurrentTime()) {
             encoders.put(key, encoder);
         }

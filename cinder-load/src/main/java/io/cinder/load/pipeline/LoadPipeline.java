@@ -1,5 +1,6 @@
 package io.cinder.load.pipeline;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
@@ -102,7 +103,14 @@ public final class LoadPipeline {
         this.options = options;
         this.chunkBytes = context.config().chunkBytes();
         this.expressionKey = options.hasExpressions()
-                ? Arrays.asList(options.assignments(), options.precedingFilter(), options.where(), options.changes())
+                        || options.childTables().stream()
+                                .anyMatch(child -> child.options().hasExpressions())
+                ? Arrays.asList(
+                        options.assignments(),
+                        options.precedingFilter(),
+                        options.where(),
+                        options.changes(),
+                        options.childTables())
                 : null;
         this.ticket = context.admission()
                 .openTicket((isSpooled() ? flowKey.toSpooled() : flowKey).withExpressions(expressionKey), this::cancel);
@@ -143,27 +151,34 @@ public final class LoadPipeline {
         return result;
     }
 
-    /// Parses the input as rows of `table`, with the deltas of `views`. If the options do not fit the table, it throws
+    /// Parses the input as rows of `tables`, with the deltas of their views. If the options do not fit them, it throws
     /// or fails the result.
     ///
+    /// @param tables that of the load, and then its child tables
     /// @param firstPosition from [RowPositions]
     public void startParsing(
-            TableDefinition table,
-            List<ViewAggregator> views,
+            List<TableDefinition> tables,
+            List<List<ViewAggregator>> viewsByTable,
             Instant currentTime,
             long firstPosition,
             RowCounters counters,
             SegmentSink sink) {
         var segments = new SegmentBuffer(
-                context, table.schema(), ticket, account, sink, this::processPendingWork, this::cancel);
+                context,
+                Lists.transform(tables, TableDefinition::schema),
+                ticket,
+                account,
+                sink,
+                this::processPendingWork,
+                this::cancel);
         Supplier<Target> createTarget = () -> new Target(
                 context.encoders()
-                        .getEncoder(options, table, currentTime)
-                        .withViews(views)
+                        .getEncoder(options, tables, currentTime)
+                        .withViews(viewsByTable)
                         .advancePosition(firstPosition),
                 counters,
                 segments);
-        if (options.hasExpressions()) {
+        if (options.hasExpressions() || tables.size() > 1) {
             // Planning an expression takes too long for the event loop.
             Futures.addCallback(
                     context.workers().submit(WorkClass.LOAD, createTarget::get),

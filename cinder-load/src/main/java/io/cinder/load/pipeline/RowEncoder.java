@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /// Turns the records of one input into segments of a table. Immutable, and shared by the tasks of a load.
 public final class RowEncoder {
     private final RowMapping mapping;
-    private final List<ViewAggregator> views;
+    private final List<List<ViewAggregator>> viewsByTable;
     private final long firstPosition;
 
     /// Throws if `options` do not fit `table`. See [RowMapping#create] for its cost.
@@ -36,33 +37,42 @@ public final class RowEncoder {
             TableDefinition table,
             Map<String, @Nullable String> pathColumns,
             Instant currentTime) {
+        this(options, List.of(table), pathColumns, currentTime);
+    }
+
+    /// @param tables that of the load, and then its child tables
+    public RowEncoder(
+            InputOptions options,
+            List<TableDefinition> tables,
+            Map<String, @Nullable String> pathColumns,
+            Instant currentTime) {
         List<Column> extraColumns = new ArrayList<>();
         pathColumns.forEach(
                 (name, value) -> extraColumns.add(new Column(0, name, DataType.STRING, value == null, value)));
-        mapping = RowMapping.create(options, table, extraColumns, currentTime).checkRounding();
-        views = List.of();
+        mapping = RowMapping.create(options, tables, extraColumns, currentTime).checkRounding();
+        viewsByTable = Collections.nCopies(tables.size(), List.of());
         firstPosition = 0;
     }
 
-    private RowEncoder(RowMapping mapping, List<ViewAggregator> views, long firstPosition) {
+    private RowEncoder(RowMapping mapping, List<List<ViewAggregator>> viewsByTable, long firstPosition) {
         this.firstPosition = firstPosition;
         this.mapping = mapping;
-        this.views = views;
+        this.viewsByTable = viewsByTable;
     }
 
-    /// Returns an encoder whose segments carry the deltas of `newViews`.
-    RowEncoder withViews(List<ViewAggregator> newViews) {
+    /// Returns an encoder whose segments carry the deltas of `newViews`, which has a list for each table.
+    RowEncoder withViews(List<List<ViewAggregator>> newViews) {
         return new RowEncoder(mapping, newViews, firstPosition);
     }
 
     /// Returns an encoder for the rows that follow at most `rowCount` others. In a key table, the rows of a chunk take
     /// consecutive positions from that of its encoder.
     public RowEncoder advancePosition(long rowCount) {
-        return new RowEncoder(mapping, views, firstPosition + rowCount);
+        return new RowEncoder(mapping, viewsByTable, firstPosition + rowCount);
     }
 
     ChunkOutput openOutput(TaskWorkspace workspace) {
-        return new ChunkOutput(mapping.getSchema(), views, firstPosition, workspace);
+        return new ChunkOutput(mapping.getSchema(), viewsByTable.getFirst(), firstPosition, workspace);
     }
 
     public InputPlan getPlan() {
@@ -85,6 +95,13 @@ public final class RowEncoder {
     }
 
     public EncodedChunk encodeChunk(InputChunk chunk, TaskWorkspace workspace) {
+        if (!mapping.getChildren().isEmpty()) {
+            return new NestedEncoder(mapping, viewsByTable, firstPosition, workspace)
+                    .encodeRecords(
+                            (batch, maxRowCount, onBatchFull) ->
+                                    workspace.parser.parseChunk(chunk, batch, maxRowCount, onBatchFull),
+                            mapping::createTransformer);
+        }
         if (acceptsWindows()) {
             WindowEncoder windows = openWindows(chunk.end() - chunk.start(), workspace);
             windows.addWindow(chunk);

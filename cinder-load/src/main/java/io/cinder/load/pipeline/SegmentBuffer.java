@@ -27,7 +27,7 @@ final class SegmentBuffer {
     private static final int CHUNK_BYTES_PER_EARLY_SEGMENT = 16;
 
     private final PipelineContext context;
-    private final TableSchema schema;
+    private final List<TableSchema> schemas;
     private final LoadAdmission.Ticket ticket;
     private final LoadMemory.Account account;
     private final SegmentSink sink;
@@ -43,14 +43,14 @@ final class SegmentBuffer {
 
     SegmentBuffer(
             PipelineContext context,
-            TableSchema schema,
+            List<TableSchema> schemas,
             LoadAdmission.Ticket ticket,
             LoadMemory.Account account,
             SegmentSink sink,
             Runnable onWritten,
             Consumer<CinderException> onFailure) {
         this.context = context;
-        this.schema = schema;
+        this.schemas = schemas;
         this.ticket = ticket;
         this.account = account;
         this.sink = sink;
@@ -104,7 +104,7 @@ final class SegmentBuffer {
                         .submitTask(
                                 ticket.isBacklog(),
                                 /* expressionKey= */ null,
-                                workspace -> workspace.mergeByTablet(schema, flushed))
+                                workspace -> workspace.mergeByTablet(schemas, flushed))
                 : CompletableFuture.completedFuture(flushed);
         clearBuffer();
         // While memory is free, a large write counts as one chunk, so that it does not stop other flows.

@@ -11,6 +11,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.format.ChunkParser;
+import io.cinder.format.ElementParser;
 import io.cinder.format.InputChunk;
 import io.cinder.format.InputPlan;
 import io.cinder.load.transform.RowTransformer;
@@ -24,7 +25,9 @@ import io.cinder.storage.view.DeltaEncoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -51,6 +54,8 @@ public final class TaskWorkspace {
 
     private final int chunkBytes;
     private final Supplier<SegmentMerger> merger = Suppliers.memoize(SegmentMerger::new);
+    private final Supplier<ElementParser> elementParser = Suppliers.memoize(ElementParser::new);
+    private final Map<List<Column>, ColumnBatch> elementBatches = new HashMap<>();
     private byte[] buffer = new byte[0];
     private List<Column> batchColumns = List.of();
     private ColumnBatch batch = ColumnBatch.create(List.of(), 0);
@@ -72,6 +77,16 @@ public final class TaskWorkspace {
     /// Merges load segments of one tablet into one, or into several if one would be much larger.
     public List<ByteBuffer> mergeSegments(TableSchema schema, List<ByteBuffer> segments) {
         return merger.get().mergeInMemory(schema, segments);
+    }
+
+    /// Like the other overload, for segments with a [EncodedSegment#tableIndex] into `schemas`.
+    List<EncodedSegment> mergeByTablet(List<TableSchema> schemas, List<EncodedSegment> segments) {
+        List<EncodedSegment> merged = new ArrayList<>();
+        Multimaps.index(segments, EncodedSegment::tableIndex)
+                .asMap()
+                .forEach((tableIndex, group) -> mergeByTablet(schemas.get(tableIndex), List.copyOf(group))
+                        .forEach(segment -> merged.add(segment.withTableIndex(tableIndex))));
+        return merged;
     }
 
     /// Returns one segment for each tablet of `segments`.
@@ -186,6 +201,25 @@ public final class TaskWorkspace {
             batch = plan.createBatch();
         }
         return batch;
+    }
+
+    ElementParser getElementParser() {
+        return elementParser.get();
+    }
+
+    /// Like [#getBatch], for the elements of a child table. The batches of all those take about as much as one.
+    ColumnBatch getElementBatch(InputPlan plan) {
+        long sizeBytes = 0;
+        for (ColumnBatch rows : elementBatches.values()) {
+            sizeBytes += sumDictionaryBytes(rows, dictionary -> dictionary.getBytes().length);
+            for (ColumnVector vector : rows.getVectors()) {
+                sizeBytes += (long) Long.BYTES * vector.getCapacity();
+            }
+        }
+        if (sizeBytes > 2L * chunkBytes) {
+            elementBatches.clear();
+        }
+        return elementBatches.computeIfAbsent(plan.getColumns(), _ -> plan.createBatch());
     }
 
     /// Leaves the last result of [#getBatch] to its caller.

@@ -16,7 +16,6 @@ import io.cinder.load.pipeline.InputQueue;
 import io.cinder.load.transaction.BeginOutcome;
 import io.cinder.load.transaction.CommitOutcome;
 import io.cinder.load.transaction.LoadTransaction;
-import io.cinder.load.view.ViewAggregator;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.BeginTransaction.Attempt;
 import io.cinder.protocol.transaction.CommittedLoad;
@@ -118,7 +117,7 @@ final class OnePhasePush extends Push {
         addEndListener(() -> attemptTracker.removeAttempt(transaction.getId()));
         parseInput(
                 // An overwrite fills new partitions, whose views are built after its commit.
-                request.overwrite() == null ? ViewAggregator.createAggregators(transaction.getTable()) : List.of(),
+                /* updatesViews= */ request.overwrite() == null,
                 /* partIndex= */ 0,
                 (segments, isLast) -> writeUnlessAborted(transaction, segments, isLast));
     }
@@ -210,6 +209,11 @@ final class OnePhasePush extends Push {
                 ? "with another payload or other options, by transactionId=%s with rowCount=%d"
                         .formatted(original.transactionId(), original.rowCount())
                 : "to another table";
+        if (original.fingerprint().equals(Fingerprint.NONE)
+                && (original.otherTableCount() > 0
+                        || !request.options().input().childTables().isEmpty())) {
+            difference = "to another set of tables, or one of them was replaced since";
+        }
         completePush(new PushOutcome.Failed(new CinderException(
                 ErrorCode.LABEL_CONFLICT,
                 "Label '%s' was committed %s; this request loaded nothing".formatted(request.label(), difference))));

@@ -15,9 +15,9 @@ import io.cinder.load.pipeline.RowCounters;
 import io.cinder.load.pipeline.RowPositions;
 import io.cinder.load.pipeline.SegmentSink;
 import io.cinder.load.transaction.LoadTransaction;
+import io.cinder.load.transaction.TableSegments;
 import io.cinder.load.transform.RowMapping;
 import io.cinder.load.view.ViewAggregator;
-import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.protocol.transaction.LoadSource;
@@ -83,9 +83,9 @@ abstract sealed class Push permits OnePhasePush, SessionPush, TwoPhasePush {
     /// Aborts the adopted transaction of a push that has failed. The push answers when the result completes.
     abstract CompletableFuture<?> abortTransaction(LoadTransaction adopted, String reason);
 
-    /// Returns the table of the push, with the schema that its segments must have.
-    TableDescriptor getTable(LoadTransaction adopted) {
-        return adopted.getTable();
+    /// Returns the table of the push and then its child tables, with the schemas that their segments must have.
+    List<TableDescriptor> listTables(LoadTransaction adopted) {
+        return adopted.listTables();
     }
 
     /// The result never fails: an error is one of its outcomes.
@@ -123,7 +123,7 @@ abstract sealed class Push permits OnePhasePush, SessionPush, TwoPhasePush {
     }
 
     /// @param partIndex increases with each write of the transaction; see [RowPositions]
-    final void parseInput(List<ViewAggregator> views, long partIndex, SegmentSink sink) {
+    final void parseInput(boolean updatesViews, long partIndex, SegmentSink sink) {
         enterPhase(Phase.WRITE);
         CinderException rowError = body.getRowError();
         if (rowError != null) {
@@ -131,11 +131,15 @@ abstract sealed class Push permits OnePhasePush, SessionPush, TwoPhasePush {
             return;
         }
         try {
-            TableDefinition table = getTable(requireNonNull(transaction)).definition();
-            RowMapping.checkColumnOrder(request.options().input(), table);
+            List<TableDescriptor> tables = listTables(requireNonNull(transaction));
+            RowMapping.checkColumnOrder(
+                    request.options().input(), tables.getFirst().definition());
             pipeline.startParsing(
-                    table,
-                    views,
+                    tables.stream().map(TableDescriptor::definition).toList(),
+                    tables.stream()
+                            .map(table ->
+                                    updatesViews ? ViewAggregator.createAggregators(table) : List.<ViewAggregator>of())
+                            .toList(),
                     loader.node().environment().wallClock().instant(),
                     RowPositions.getFirstPosition(partIndex),
                     counters,
@@ -153,7 +157,8 @@ abstract sealed class Push permits OnePhasePush, SessionPush, TwoPhasePush {
 
     final CompletableFuture<?> writeSegments(List<EncodedSegment> segments, boolean isLast) {
         LoadTransaction adopted = requireNonNull(transaction);
-        return isLast ? adopted.prepare(segments) : adopted.writeSegments(segments);
+        List<TableSegments> batches = TableSegments.groupByTable(listTables(adopted), segments);
+        return isLast ? adopted.prepareTables(batches) : adopted.writeTables(batches);
     }
 
     /// Precedes a request after which only the coordinator can say that the load has failed.
@@ -215,7 +220,11 @@ abstract sealed class Push permits OnePhasePush, SessionPush, TwoPhasePush {
         result.complete(new PushReport(
                 outcome,
                 transaction == null ? null : transaction.getId(),
-                transaction == null ? null : getTable(transaction).id(),
+                transaction == null
+                        ? List.of()
+                        : listTables(transaction).stream()
+                                .map(TableDescriptor::id)
+                                .toList(),
                 getCounters(),
                 counters.getRejectedRows(),
                 timings));

@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 /// The outcome of a push, with its counters and timings.
 ///
 /// @param transactionId null if no transaction began
-/// @param tableId likewise
+/// @param tableIds the table and its child tables; empty if no transaction began
 /// @param counters the rows that were parsed; they are loaded only if the outcome says so
 /// @param rejectedRows the first invalid rows
 public record PushReport(
         PushOutcome outcome,
         @Nullable TransactionId transactionId,
-        @Nullable TableId tableId,
+        List<TableId> tableIds,
         LoadCounters counters,
         List<RejectedRow> rejectedRows,
         Timings timings) {
@@ -38,7 +38,7 @@ public record PushReport(
         return new PushReport(
                 new PushOutcome.Failed(error),
                 null,
-                null,
+                List.of(),
                 LoadCounters.ZERO,
                 List.of(),
                 new Timings(Duration.ZERO, Duration.ZERO, Duration.ZERO, Duration.ZERO));

@@ -38,6 +38,14 @@ public record PushRequest(
 
     TransactionRequest toTransactionRequest() {
         return new TransactionRequest(
-                databaseName, tableName, label, userName, options.timeout(), source, overwrite, tableId);
+                databaseName,
+                tableName,
+                label,
+                userName,
+                options.timeout(),
+                source,
+                overwrite,
+                tableId,
+                options.input().listChildTableNames());
     }
 }

@@ -34,8 +34,8 @@ final class SessionPush extends Push {
     }
 
     @Override
-    TableDescriptor getTable(LoadTransaction adopted) {
-        return table;
+    List<TableDescriptor> listTables(LoadTransaction adopted) {
+        return List.of(table);
     }
 
     @Override
@@ -45,7 +45,7 @@ final class SessionPush extends Push {
             hashInput();
         } else if (adoptTransaction(transaction)) {
             parseInput(
-                    List.of(),
+                    /* updatesViews= */ false,
                     session.getInsertCount(),
                     (segments, isLast) -> holdOrWrite(transaction, segments, isLast));
         }

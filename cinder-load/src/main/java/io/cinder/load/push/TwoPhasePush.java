@@ -14,7 +14,6 @@ import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.twophase.Addressing;
 import io.cinder.protocol.twophase.BeginTwoPhase;
 import io.cinder.protocol.twophase.TransactionStatus;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -97,7 +96,10 @@ final class TwoPhasePush extends Push {
                 startedWrite -> {
                     if (adoptTransaction(startedWrite.transaction())) {
                         write = startedWrite;
-                        parseInput(List.of(), startedWrite.earlierState().writeCount(), this::writeSegments);
+                        parseInput(
+                                /* updatesViews= */ false,
+                                startedWrite.earlierState().writeCount(),
+                                this::writeSegments);
                     }
                 },
                 this::failPush);

@@ -86,6 +86,11 @@ public final class LoadTransaction {
         return routers.firstEntry().getValue().getTable();
     }
 
+    /// Like [#getTable()], for all targets in their order.
+    public List<TableDescriptor> listTables() {
+        return routers.values().stream().map(TabletRouter::getTable).toList();
+    }
+
     /// Like [#getTable()], for any target.
     public TableDescriptor getTable(TableId tableId) {
         return getRouter(tableId).getTable();
@@ -101,9 +106,9 @@ public final class LoadTransaction {
                 .thenAccept(tables -> tables.forEach(this::addTable));
     }
 
-    /// Calls [#writeTables] for the first table.
+    /// Calls [#writeTables] with segments whose table indexes refer to [#listTables].
     public CompletableFuture<?> writeSegments(List<EncodedSegment> segments) {
-        return writeTables(List.of(new TableSegments(getTable().id(), segments)));
+        return writeTables(TableSegments.groupByTable(listTables(), segments));
     }
 
     /// Completes when each segment is durable on a majority of its replicas, and no longer occupies the caller's
@@ -117,9 +122,9 @@ public final class LoadTransaction {
         return write;
     }
 
-    /// Calls [#prepareTables] with segments of the first table.
+    /// Calls [#prepareTables], as [#writeSegments] calls [#writeTables].
     public CompletableFuture<?> prepare(List<EncodedSegment> lastSegments) {
-        return prepareTables(List.of(new TableSegments(getTable().id(), lastSegments)));
+        return prepareTables(TableSegments.groupByTable(listTables(), lastSegments));
     }
 
     /// Writes the last segments, and completes when a majority of each touched tablet holds its whole part.

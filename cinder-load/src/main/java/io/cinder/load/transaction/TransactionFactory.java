@@ -176,6 +176,11 @@ public final class TransactionFactory {
                 .map(name -> catalog.getTable(request.databaseName(), name))
                 .map(table -> new WriteTarget(table.id(), catalog.version(), null))
                 .toList();
+        if (targets.stream().anyMatch(target -> target.tableId().equals(begin.tableId()))) {
+            throw new CinderException(
+                    ErrorCode.INVALID_OPTION,
+                    "Table '%s' cannot be its own child table".formatted(request.tableName()));
+        }
         return begin.addTargets(targets);
     }
 

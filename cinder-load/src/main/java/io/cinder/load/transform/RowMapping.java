@@ -38,7 +38,13 @@ public final class RowMapping {
     private final InputPlan inputPlan;
     private final ImmutableSet<Long> partitionKeys;
 
-    private RowMapping(InputOptions options, TableDefinition table, List<Column> extraColumns, Instant currentTime) {
+    private final List<ChildMapping> children;
+
+    private RowMapping(
+            InputOptions options, List<TableDefinition> tables, List<Column> extraColumns, Instant currentTime) {
+        TableDefinition table = tables.getFirst();
+        children = ChildMapping.createMappings(
+                options.childTables(), table, tables.subList(1, tables.size()), currentTime);
         schema = table.schema();
         ZoneId zone = Objects.requireNonNullElse(options.timeZone(), table.getTimeZone());
         LocalDateTime localTime = LocalDateTime.ofInstant(currentTime, zone);
@@ -59,7 +65,9 @@ public final class RowMapping {
         converter =
                 new FieldConverter(new ValueCaster(options.valueSyntax(), zone), options.format() == InputFormat.CSV);
         transformPlan = planner.createPlan(converter);
-        readsCurrentTime = planner.mentionsCurrentTime() || CurrentTimeDefault.isUsedBy(schema);
+        readsCurrentTime = planner.mentionsCurrentTime()
+                || CurrentTimeDefault.isUsedBy(schema)
+                || children.stream().anyMatch(child -> child.getMapping().readsCurrentTime());
         inputPlan = InputPlan.create(
                 options,
                 fieldNames,
@@ -79,7 +87,15 @@ public final class RowMapping {
     /// @param currentTime the value of `NOW()` and of `DEFAULT CURRENT_TIMESTAMP`
     public static RowMapping create(
             InputOptions options, TableDefinition table, List<Column> extraColumns, Instant currentTime) {
-        return new RowMapping(options, table, extraColumns, currentTime);
+        return create(options, List.of(table), extraColumns, currentTime);
+    }
+
+    /// Like the other overload. With child tables, the event loop must not call it either.
+    ///
+    /// @param tables that of the load, and then one for each child table of `options`
+    public static RowMapping create(
+            InputOptions options, List<TableDefinition> tables, List<Column> extraColumns, Instant currentTime) {
+        return new RowMapping(options, tables, extraColumns, currentTime);
     }
 
     /// Throws if a new load with `options` may follow an earlier order of the columns of `table`.
@@ -121,9 +137,19 @@ public final class RowMapping {
         return schema;
     }
 
-    /// Returns whether each column of the table is a parsed one, and every valid row is loaded.
+    /// Returns that of the table, and then those of its child tables.
+    public List<TableSchema> listSchemas() {
+        return Stream.concat(Stream.of(schema), children.stream().map(child -> child.getMapping().schema))
+                .toList();
+    }
+
+    public List<ChildMapping> getChildren() {
+        return children;
+    }
+
+    /// Returns whether each column of the only table is a parsed one, and every valid row is loaded.
     public boolean isProjection() {
-        return transformPlan.isProjection() && partitionKeys.isEmpty();
+        return transformPlan.isProjection() && partitionKeys.isEmpty() && children.isEmpty();
     }
 
     /// Returns whether the table is distributed by a parsed column. Requires [#isProjection].

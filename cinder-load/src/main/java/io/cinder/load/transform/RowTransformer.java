@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,12 @@ public final class RowTransformer {
     public interface ExtraColumnSource {
         /// Writes the values for `rowCount` rows of the parsed batch from `startRow` on.
         void fillVector(Column column, ColumnVector vector, int startRow, int rowCount);
+    }
+
+    @FunctionalInterface
+    public interface SliceConsumer {
+        /// @param parsedRowOf returns the index in the parsed batch of one of `tableRows`
+        void addRows(ColumnBatch tableRows, IntUnaryOperator parsedRowOf);
     }
 
     private final TransformPlan plan;
@@ -71,6 +78,11 @@ public final class RowTransformer {
     /// They may share memory with `parsedRows`.
     public void transformBatch(
             ColumnBatch parsedRows, IntToLongFunction lineOfParsedRow, Consumer<ColumnBatch> consumer) {
+        transformSlices(parsedRows, lineOfParsedRow, (tableRows, _) -> consumer.accept(tableRows));
+    }
+
+    /// Like [#transformBatch], for a consumer that needs the origin of each row.
+    public void transformSlices(ColumnBatch parsedRows, IntToLongFunction lineOfParsedRow, SliceConsumer consumer) {
         ColumnBatch rows = appendExtraColumns(parsedRows, 0);
         int maxSliceRowCount = plan.assignments().isEmpty()
                 ? rows.getRowCount()
@@ -95,7 +107,8 @@ public final class RowTransformer {
             rejections.addAll(slice.getRejections());
             unselectedRowCount += slice.getUnselectedRowCount();
             computedStringBytes += stringLimit.getTotalBytes();
-            consumer.accept(tableRows);
+            int firstRow = startRow;
+            consumer.addRows(tableRows, row -> firstRow + slice.getInputRow(row));
             startRow += rowCount;
             // A few long rows must not leave all later slices small.
             if (stringLimit.getTotalBytes() < MAX_SLICE_STRING_BYTES / 4) {
@@ -128,6 +141,11 @@ public final class RowTransformer {
         return parsed.addRejections(rejections);
     }
 
+    /// Returns the rows that this transformer rejected, by line.
+    public RejectionLog getRejections() {
+        return rejections;
+    }
+
     /// Returns whether the strings of all slices so far exceed what one batch may compute.
     public boolean hasExceededStringLimit() {
         return computedStringBytes > StringLimit.MAX_SIZE_BYTES;
@@ -154,7 +172,8 @@ public final class RowTransformer {
     }
 
     private ColumnBatch appendExtraColumns(ColumnBatch parsedRows, int startRow) {
-        List<ColumnVector> vectors = new ArrayList<>(parsedRows.getVectors());
+        List<ColumnVector> vectors = new ArrayList<>(
+                parsedRows.getVectors().subList(0, plan.parsedColumns().size()));
         for (Column column : plan.extraColumns()) {
             ColumnVector vector = ColumnVector.create(column.type(), parsedRows.getRowCount());
             extraColumnSource.fillVector(column, vector, startRow, parsedRows.getRowCount());

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,7 +40,8 @@ final class SliceTransformer {
     /// The remaining rows, with all columns so far.
     private ColumnBatch rows;
 
-    private IntToLongFunction lineOfRow;
+    private final IntToLongFunction lineOfRow;
+    private IntUnaryOperator inputRowOf = row -> row;
 
     /// @param rows has the parsed and the extra columns
     SliceTransformer(
@@ -96,6 +98,11 @@ final class SliceTransformer {
                 .subList(plan.conversionCount(), plan.assignments().size())
                 .forEach(this::applyAssignment);
         applyFilter(plan.filter());
+    }
+
+    /// Returns the index in the input of one of the remaining rows.
+    int getInputRow(int row) {
+        return inputRowOf.applyAsInt(row);
     }
 
     RejectionLog getRejections() {
@@ -223,13 +230,13 @@ final class SliceTransformer {
     }
 
     private void rejectRow(int row, String cause, Supplier<RejectionLog.Detail> detail) {
-        rejections.addValue(Math.toIntExact(lineOfRow.applyAsLong(row)), cause, detail);
+        rejections.addValue(Math.toIntExact(lineOfRow.applyAsLong(getInputRow(row))), cause, detail);
     }
 
     private void retainRows(int[] retainedRows) {
         if (retainedRows.length < rows.getRowCount()) {
-            IntToLongFunction previousLines = lineOfRow;
-            lineOfRow = row -> previousLines.applyAsLong(retainedRows[row]);
+            IntUnaryOperator previousRows = inputRowOf;
+            inputRowOf = row -> previousRows.applyAsInt(retainedRows[row]);
             rows = Vectors.gatherRows(rows, retainedRows);
         }
     }

@@ -6,6 +6,7 @@ import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
 import io.cinder.load.TestRows;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,6 @@ class EncoderCacheTest {
     private RowEncoder getEncoder(String where, String separator) {
         InputOptions options =
                 InputOptions.parse(Map.of("where", where, "column_separator", separator), InputDialect.NATIVE);
-        return cache.getEncoder(options, TestRows.TABLE, Instant.EPOCH);
+        return cache.getEncoder(options, List.of(TestRows.TABLE), Instant.EPOCH);
     }
 }

@@ -91,8 +91,8 @@ class LoadPipelineTest {
             counters = new RowCounters(maxFilterRatio);
             pipeline = pipelines.createPipeline(
                     flowKey, upload.getQueue(), InputOptions.parse(options, InputDialect.NATIVE));
-            result = pipeline.start(
-                    () -> pipeline.startParsing(table, List.of(), Instant.EPOCH, 0, counters, (written, isLast) -> {
+            result = pipeline.start(() -> pipeline.startParsing(
+                    List.of(table), List.of(List.of()), Instant.EPOCH, 0, counters, (written, isLast) -> {
                         segments.addAll(written);
                         lastFlags.add(isLast);
                         return sinkReadiness;

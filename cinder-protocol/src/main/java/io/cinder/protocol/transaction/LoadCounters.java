@@ -6,15 +6,23 @@ import java.util.Optional;
 ///
 /// @param rejectedRowCount invalid rows that `max_filter_ratio` tolerated
 /// @param unselectedRowCount valid rows that a `where` condition excluded
-public record LoadCounters(long loadedRowCount, long rejectedRowCount, long unselectedRowCount, long inputBytes) {
+/// @param childRowCount the part of `loadedRowCount` that stems from the arrays of records. A record with an invalid
+///     element counts as one rejected row.
+public record LoadCounters(
+        long loadedRowCount, long rejectedRowCount, long unselectedRowCount, long inputBytes, long childRowCount) {
     public static final LoadCounters ZERO = new LoadCounters(0, 0, 0, 0);
+
+    public LoadCounters(long loadedRowCount, long rejectedRowCount, long unselectedRowCount, long inputBytes) {
+        this(loadedRowCount, rejectedRowCount, unselectedRowCount, inputBytes, 0);
+    }
 
     public LoadCounters plus(LoadCounters other) {
         return new LoadCounters(
                 loadedRowCount + other.loadedRowCount,
                 rejectedRowCount + other.rejectedRowCount,
                 unselectedRowCount + other.unselectedRowCount,
-                inputBytes + other.inputBytes);
+                inputBytes + other.inputBytes,
+                childRowCount + other.childRowCount);
     }
 
     public long getTotalRowCount() {
@@ -23,7 +31,7 @@ public record LoadCounters(long loadedRowCount, long rejectedRowCount, long unse
 
     /// Returns the explanation if more rows are invalid than `maxFilterRatio` allows.
     public Optional<String> findFilterRatioError(double maxFilterRatio) {
-        long selectedRowCount = loadedRowCount + rejectedRowCount;
+        long selectedRowCount = loadedRowCount - childRowCount + rejectedRowCount;
         if (rejectedRowCount == 0 || (double) rejectedRowCount / (double) selectedRowCount <= maxFilterRatio) {
             return Optional.empty();
         }

@@ -112,8 +112,7 @@ final class HistoryReader {
 
     private Stream<LoadEntry> describeVisible(Stream<TransactionRecord> records) {
         return records.filter(record -> !record.databaseId().equals(MaterializedView.DATABASE_ID))
-                .map(record -> new LoadEntry(
-                        record, databaseNames.get(record.databaseId()), tableNames.get(record.tableId()), account))
+                .map(record -> new LoadEntry(record, databaseNames.get(record.databaseId()), tableNames::get, account))
                 .filter(LoadEntry::isVisible);
     }
 

@@ -1,7 +1,5 @@
 package io.cinder.server.history;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.net.UrlEscapers;
 import io.cinder.core.codec.TypeId;
@@ -36,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,6 +75,7 @@ public final class RejectedRowLog {
     /// @param tableId identifies the table after a rename; 0 from release 0.1.0
     /// @param databaseId 0 from releases before 0.3.0
     /// @param userCreationIndex see [UserAccount#creationIndex]
+    /// @param childTableIds the other tables whose values the rows may quote
     public record Attempt(
             String database,
             String table,
@@ -86,7 +86,8 @@ public final class RejectedRowLog {
             @Nullable String userName,
             long tableId,
             @JsonIgnore long databaseId,
-            @JsonIgnore long userCreationIndex) {
+            @JsonIgnore long userCreationIndex,
+            @JsonIgnore List<TableId> childTableIds) {
         /// The stored names may belong to other objects by now.
         boolean isReadableBy(UserAccount account, Catalog catalog) {
             var id = new TableId(tableId);
@@ -98,7 +99,13 @@ public final class RejectedRowLog {
                     .map(DatabaseDescriptor::name)
                     .findFirst()
                     .orElse(Grant.ALL);
-            return account.canReadLoadInput(userName, userCreationIndex, databaseName, catalog.getGrantName(id));
+            return streamTableIds()
+                    .allMatch(quotedId -> account.canReadLoadInput(
+                            userName, userCreationIndex, databaseName, catalog.getGrantName(quotedId)));
+        }
+
+        private Stream<TableId> streamTableIds() {
+            return Stream.concat(Stream.of(new TableId(tableId)), childTableIds.stream());
         }
     }
 
@@ -141,7 +148,7 @@ public final class RejectedRowLog {
     public void recordPush(UserAccount sender, PushRequest request, PushReport report) {
         TransactionId transactionId = report.transactionId();
         if (transactionId != null && !report.rejectedRows().isEmpty()) {
-            TableId tableId = requireNonNull(report.tableId());
+            TableId tableId = report.tableIds().getFirst();
             var attempt = new Attempt(
                     request.databaseName(),
                     request.tableName(),
@@ -156,7 +163,8 @@ public final class RejectedRowLog {
                             .findTable(tableId)
                             .map(table -> table.databaseId().value())
                             .orElse(0L),
-                    sender.creationIndex());
+                    sender.creationIndex(),
+                    List.copyOf(report.tableIds().subList(1, report.tableIds().size())));
             fileThread.execute(() -> storeAttempt(attempt));
         }
     }
@@ -180,7 +188,7 @@ public final class RejectedRowLog {
 
     private Empty deleteAttempts(DeleteAttempts request) {
         try {
-            files.deleteAttempts(attempt -> request.tableIds().contains(new TableId(attempt.tableId()))
+            files.deleteAttempts(attempt -> attempt.streamTableIds().anyMatch(request.tableIds()::contains)
                     || (attempt.database().equalsIgnoreCase(request.databaseName())
                             && attempt.table().equalsIgnoreCase(request.tableName())));
             return Empty.INSTANCE;

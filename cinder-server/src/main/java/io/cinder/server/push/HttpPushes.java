@@ -55,8 +55,12 @@ public final class HttpPushes {
             HttpExchange exchange, String databaseName, String tableName, String label, InputDialect dialect) {
         UserAccount account = exchange.getAccount();
         account.checkPrivilege(Privilege.LOAD, databaseName, tableName);
-        return new PushRequest(
+        var request = new PushRequest(
                 databaseName, tableName, Label.parse(label), account.name(), parseOptions(exchange, dialect));
+        for (String childName : request.options().input().listChildTableNames()) {
+            account.checkPrivilege(Privilege.LOAD, databaseName, childName);
+        }
+        return request;
     }
 
     /// Applies the header by which `cinder load` keeps its table during a `SWAP` or `RENAME`.

@@ -132,6 +132,9 @@ final class PushResponses {
     static void addCounters(Map<String, Object> fields, LoadCounters counters, boolean isStored) {
         fields.put("NumberTotalRows", counters.getTotalRowCount());
         fields.put("NumberLoadedRows", isStored ? counters.loadedRowCount() : 0);
+        if (counters.childRowCount() > 0) {
+            fields.put("NumberChildRows", isStored ? counters.childRowCount() : 0);
+        }
         fields.put("NumberFilteredRows", counters.rejectedRowCount());
         fields.put("NumberUnselectedRows", counters.unselectedRowCount());
         fields.put("LoadBytes", counters.inputBytes());

@@ -62,6 +62,7 @@ class RejectedRowFilesTest {
                 "gateway",
                 1,
                 2,
-                3);
+                3,
+                List.of());
     }
 }

@@ -7,8 +7,14 @@ import java.util.List;
 /// The rows of one batch that belong to one tablet, as a load segment.
 ///
 /// @param viewDeltas what some rows of the same load add to the materialized views of its table
+/// @param tableIndex the position of its table among those of its input: 0, except for a child table
 public record EncodedSegment(
-        long partitionKey, int bucketIndex, int rowCount, ByteBuffer bytes, List<ViewDelta> viewDeltas) {
+        long partitionKey,
+        int bucketIndex,
+        int rowCount,
+        ByteBuffer bytes,
+        List<ViewDelta> viewDeltas,
+        int tableIndex) {
     /// The `bucketIndex` of a segment with rows of all buckets, which any shared tablet of its partition can take.
     public static final int ALL_BUCKETS = -1;
 
@@ -19,10 +25,14 @@ public record EncodedSegment(
     public record ViewDelta(TableId viewId, int sourceRowCount, List<EncodedSegment> segments) {}
 
     public EncodedSegment(long partitionKey, int bucketIndex, int rowCount, ByteBuffer bytes) {
-        this(partitionKey, bucketIndex, rowCount, bytes, List.of());
+        this(partitionKey, bucketIndex, rowCount, bytes, List.of(), 0);
     }
 
     public EncodedSegment withViewDeltas(List<ViewDelta> deltas) {
-        return new EncodedSegment(partitionKey, bucketIndex, rowCount, bytes, deltas);
+        return new EncodedSegment(partitionKey, bucketIndex, rowCount, bytes, deltas, tableIndex);
+    }
+
+    public EncodedSegment withTableIndex(int newTableIndex) {
+        return new EncodedSegment(partitionKey, bucketIndex, rowCount, bytes, viewDeltas, newTableIndex);
     }
 }

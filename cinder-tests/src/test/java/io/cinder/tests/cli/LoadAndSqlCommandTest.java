@@ -54,6 +54,24 @@ class LoadAndSqlCommandTest {
     }
 
     @Test
+    void loadsChildTablesOnce() throws IOException {
+        executeStatements("CREATE TABLE tags (id INT NOT NULL, tag STRING)");
+        String[] arguments = {
+            "-o",
+            "child-tables=tags=$.tags",
+            "-o",
+            "parent-keys=id",
+            writeFile("first.json", "{\"id\":1,\"tags\":[{\"tag\":\"a\"},{\"tag\":\"b\"}]}"),
+            writeFile("second.json", "{\"id\":2,\"tags\":[{\"tag\":\"c\"}]}")
+        };
+
+        assertThat(loadFiles(arguments).text()).contains("2 loaded, 0 skipped, 0 failed");
+        assertThat(loadFiles(arguments).text()).contains("0 loaded, 2 skipped, 0 failed");
+        assertThat(cluster.queryRows(database, "SELECT * FROM tags ORDER BY tag"))
+                .containsExactly("1|a", "1|b", "2|c");
+    }
+
+    @Test
     void loadsTheFilesOfAKeyTableInOrderUpToAFailure() throws IOException {
         executeStatements("DROP TABLE items", "CREATE TABLE items (id INT, name VARCHAR(20)) PRIMARY KEY (id)");
         CommandOutput output = loadFiles(
