@@ -104,7 +104,7 @@ public final class SpreadingAggregateOperator implements Operator {
             return batch;
         } catch (CinderException failure) {
             // The limit of the query can come first, because it also covers the buffered input and the other steps.
-            AggregatePartitions divided = failure.getCode() == ErrorCode.LIMIT_EXCEEDED ? divideAggregate() : null;
+            AggregatePartitions divided = isOversized(failure) ? divideAggregate() : null;
             if (divided == null) {
                 throw failure;
             }
@@ -115,6 +115,11 @@ public final class SpreadingAggregateOperator implements Operator {
             output = runPlan.apply(divided.combineResults(results), new Reducers(divided));
             return output.readBatch();
         }
+    }
+
+    /// Returns whether this query itself needs too much memory, alone or together with its scans on one node.
+    private static boolean isOversized(CinderException failure) {
+        return QueryMemoryPool.toFinalError(failure).getCode() == ErrorCode.LIMIT_EXCEEDED;
     }
 
     private @Nullable ColumnBatch readInput(Operator input) {
@@ -181,7 +186,7 @@ public final class SpreadingAggregateOperator implements Operator {
             } catch (CinderException failure) {
                 if (hasReadRows
                         || !isDivisible(partition)
-                        || QueryMemoryPool.toFinalError(failure).getCode() != ErrorCode.LIMIT_EXCEEDED) {
+                        || !isOversized(failure)) {
                     throw failure;
                 }
                 for (int part = 0; part < DIVISION_FACTOR; part++) {
