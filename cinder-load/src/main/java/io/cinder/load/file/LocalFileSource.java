@@ -12,11 +12,13 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
@@ -167,13 +169,27 @@ final class LocalFileSource implements FileSource {
         DurableFiles.syncPath(directory);
     }
 
-    private Path prepareOutputPath(String uri) throws IOException {
+    @Override
+    public FileUploads getUploads() {
+        return new LocalUploads(this);
+    }
+
+    /// Creates `path`, which is a sibling of a result of [#prepareOutputPath].
+    FileChannel createFile(Path path, String uri) throws IOException {
+        Path root = importDirectory.toRealPath();
+        Path realPath = resolveLinks(requireNonNull(path.getParent()), uri).resolve(path.getFileName());
+        return new LinkFreeOpener(root, root.relativize(realPath))
+                .openChannel(Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
+    }
+
+    /// Checks that the file is inside, and creates its directory.
+    Path prepareOutputPath(String uri) throws IOException {
         Path path = parsePath(uri);
         Path ancestor = path;
         while (!Files.exists(ancestor)) {
             ancestor = requireNonNull(ancestor.getParent());
         }
-        resolveLinks(ancestor, uri);
+        checkInside(ancestor.toRealPath().resolve(ancestor.relativize(path)).startsWith(resolveRoot()), uri);
         DurableFiles.createDirectories(requireNonNull(path.getParent()));
         return path;
     }
@@ -199,7 +215,7 @@ final class LocalFileSource implements FileSource {
         }
     }
 
-    private Path parsePath(String uri) {
+    Path parsePath(String uri) {
         if (!uri.startsWith(SCHEME + "/") || uri.indexOf('\0') >= 0) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -227,7 +243,7 @@ final class LocalFileSource implements FileSource {
     }
 
     /// @param uri appears in a denial instead of `path`, which could reveal the name of an outside file
-    private Path resolveLinks(Path path, String uri) throws IOException {
+    Path resolveLinks(Path path, String uri) throws IOException {
         Path realPath = path.toRealPath();
         checkInside(realPath.startsWith(resolveRoot()), uri);
         return realPath;

@@ -89,7 +89,7 @@ final class S3FileSource implements FileSource {
         }
     }
 
-    private record Location(String bucket, String key) {
+    record Location(String bucket, String key) {
         static Location parse(String uri) {
             Matcher matcher = URI_SYNTAX.matcher(uri);
             if (!matcher.matches()) {
@@ -309,6 +309,11 @@ final class S3FileSource implements FileSource {
     }
 
     @Override
+    public FileUploads getUploads() {
+        return new S3Uploads(client);
+    }
+
+    @Override
     public void close() {
         client.close();
     }
@@ -333,7 +338,7 @@ final class S3FileSource implements FileSource {
                 && !refusal.isThrottlingException();
     }
 
-    private static void checkTransient(RuntimeException failure, String operation, String uri) {
+    static void checkTransient(RuntimeException failure, String operation, String uri) {
         if (isRefusal(failure)) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,

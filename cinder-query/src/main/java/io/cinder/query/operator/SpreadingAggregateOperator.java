@@ -184,9 +184,7 @@ public final class SpreadingAggregateOperator implements Operator {
             try {
                 return reducer.rows().readBatch();
             } catch (CinderException failure) {
-                if (hasReadRows
-                        || !isDivisible(partition)
-                        || !isOversized(failure)) {
+                if (hasReadRows || !isDivisible(partition) || !isOversized(failure)) {
                     throw failure;
                 }
                 for (int part = 0; part < DIVISION_FACTOR; part++) {
