@@ -54,7 +54,8 @@ public record NodeServices(
             NodeProber.start(context);
             new ViewRepairRunner(loader, engine.getBackgroundScanner(), registry).registerHandlers();
             storage.getViewDeltaRecovery().setBaseRows(new ViewDeltaScanner(context, engine.getBackgroundScanner()));
-            new ViewFlushRunner(loader, storage.getReplicaReader(), registry).registerHandlers();
+            new ViewFlushRunner(loader, storage.getReplicaReader(), engine.getBackgroundScanner(), registry)
+                    .registerHandlers();
             new RewriteService(loader, storage.getReplicaReader(), registry).registerHandlers();
             var backups = new BackupTasks(
                     context,

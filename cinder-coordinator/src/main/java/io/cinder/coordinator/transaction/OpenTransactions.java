@@ -113,6 +113,11 @@ public final class OpenTransactions {
                         store.getStamp().epochMillis(), Ascii.truncate(reason, MAX_REASON_LENGTH, "...")));
     }
 
+    /// Returns the highest ID that has been allocated or reserved.
+    public long getLastId() {
+        return ids.getLastId();
+    }
+
     /// Returns whether the ID has been allocated and is neither open nor reserved. That never changes again.
     boolean isClosed(TransactionId transactionId) {
         return transactionId.value() <= ids.getLastId()

@@ -1,8 +1,6 @@
 package io.cinder.coordinator.view;
 
-import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.metadata.TabletVersionRanges;
-import io.cinder.protocol.transaction.ViewDeltas;
 import io.cinder.protocol.view.ReadViewCommits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,10 +16,7 @@ final class DeltaCommitLog {
     /// Replicas read it ten times a second, so this lasts over a second at 20,000 commits a second.
     private static final int CAPACITY = 1 << 15;
 
-    private record Entry(ReadViewCommits.Commit commit, BitSet buckets, Source source) {}
-
-    /// What the deltas of a commit can be computed from.
-    record Source(TransactionId transactionId, List<TabletVersionRanges> baseVersions, int spreadCount) {}
+    private record Entry(ReadViewCommits.Commit commit, BitSet buckets, List<TabletVersionRanges> baseVersions) {}
 
     private final Deque<Entry> entries = new ArrayDeque<>();
     private final long[] evictedPositions;
@@ -32,9 +27,8 @@ final class DeltaCommitLog {
         Arrays.fill(evictedPositions, startPosition);
     }
 
-    void addCommit(ReadViewCommits.Commit commit, ViewDeltas.Partition deltas, List<TabletVersionRanges> baseVersions) {
-        entries.add(new Entry(
-                commit, deltas.buckets(), new Source(commit.transactionId(), baseVersions, deltas.spreadCount())));
+    void addCommit(ReadViewCommits.Commit commit, BitSet buckets, List<TabletVersionRanges> baseVersions) {
+        entries.add(new Entry(commit, buckets, baseVersions));
         if (entries.size() > CAPACITY) {
             evictFirst();
         }
@@ -46,11 +40,11 @@ final class DeltaCommitLog {
         }
     }
 
-    Optional<Source> findSource(long position) {
+    Optional<List<TabletVersionRanges>> findBaseVersions(long position) {
         return entries.reversed().stream()
                 .filter(entry -> entry.commit().position() == position)
                 .findFirst()
-                .map(Entry::source);
+                .map(Entry::baseVersions);
     }
 
     long getEvictedPosition(int bucket) {

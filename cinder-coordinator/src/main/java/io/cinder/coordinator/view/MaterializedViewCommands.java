@@ -4,6 +4,7 @@ import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.ddl.CatalogLimits;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.transaction.OpenTransaction;
@@ -13,6 +14,7 @@ import io.cinder.core.codec.TypeId;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.ddl.StagingTable;
 import io.cinder.protocol.membership.Feature;
@@ -31,6 +33,7 @@ import io.cinder.protocol.view.ReadViewCommits;
 import io.cinder.protocol.view.SpreadViewKey;
 import io.cinder.protocol.view.ViewFlush;
 import io.cinder.protocol.view.ViewRepair;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -46,9 +49,6 @@ public record MaterializedViewCommands(
     /// Every load computes and sends the deltas of each.
     private static final int MAX_VIEWS_PER_TABLE = 8;
 
-    /// A query of a spread value reads several tablets, and each descriptor lists them all.
-    private static final int MAX_SPREAD_COUNT = 64;
-
     /// Keeps one command within a few milliseconds.
     private static final int MAX_CREATED_PARTITION_COUNT = 16;
 
@@ -60,9 +60,9 @@ public record MaterializedViewCommands(
     @TypeId(1255)
     record RebuildViewPartition(ViewRepair repair) implements Command<Empty> {}
 
-    /// Turns a lost generation into gaps.
+    /// Replaces a view partition whose lost deltas cannot be computed by an empty one.
     @TypeId(1559)
-    record DiscardViewGeneration(ViewFlush flush) implements Command<Empty> {}
+    record AbandonViewFlush(ViewFlush flush) implements Command<Empty> {}
 
     public void registerHandlers(HandlerRegistry handlers) {
         handlers.addRead(ReadViewCommits.FromLeader.class, read -> generations.readCommits(read.request()));
@@ -71,15 +71,23 @@ public record MaterializedViewCommands(
             return Empty.INSTANCE;
         });
         handlers.addRead(DescribeViewCommit.class, generations::describeCommit);
+        var assignments = new BufferingAssignments(tablets, partitions);
         handlers.addCommand(SpreadViewKey.class, command -> {
-            tablets.findTablet(command.tabletId())
-                    .ifPresent(tablet -> spreadKey(tablet.getPartition(), command.hash()));
+            findViewPartition(command.tabletId())
+                    .ifPresent(partition -> assignments.spreadKey(partition, command, transactions.getLastId() + 1));
             return Empty.INSTANCE;
         });
+        handlers.addInternalCommand(
+                BufferingAssignments.MoveViewBuffers.class,
+                command -> findViewPartition(command.tabletId())
+                        .ifPresent(partition -> assignments.startHandovers(
+                                partition, command.numbersByBucket(), generations.findBufferedEnd(partition))));
         handlers.addCommand(CommitViewFlush.class, this::commitFlush);
         handlers.addInternalCommand(
-                DiscardViewGeneration.class,
-                command -> generations.findClosedGeneration(command.flush()).ifPresent(generations::discardGeneration));
+                AbandonViewFlush.class,
+                command -> generations
+                        .findClosedGeneration(command.flush())
+                        .ifPresent(buffered -> rebuildPartition(buffered.partition)));
         handlers.addDdlCommand(CreateMaterializedView.class, this::createView);
         handlers.addDdlCommand(DropMaterializedView.class, this::dropView);
         handlers.addCommand(CommitViewRepair.class, this::commitRepair);
@@ -169,20 +177,18 @@ public record MaterializedViewCommands(
         partitions.tryCreatePartition(partition.getTable(), base);
     }
 
-    private void spreadKey(PartitionState partition, long hash) {
-        ViewCoverage coverage = partition.getViewCoverage();
-        if (coverage != null
-                && partition.getBucketCount() > 1
-                && coverage.spreadHashes().size() < MAX_SPREAD_COUNT
-                && !coverage.spreadHashes().contains(hash)) {
-            partitions.updateCoverage(partition, coverage.addSpreadHash(hash));
-            tablets.recordLayoutChange(partition);
-        }
+    private Optional<PartitionState> findViewPartition(TabletId tabletId) {
+        return tablets.findTablet(tabletId)
+                .map(TabletState::getPartition)
+                .filter(partition -> partition.getViewCoverage() != null);
     }
 
     private CommitTransaction.Response commitFlush(CommitViewFlush command) {
         return commitIfValid(
-                command.commit(), generations.findClosedGeneration(command.flush()), generations::endGeneration);
+                command.commit(),
+                generations.findClosedGeneration(command.flush()).map(buffered -> buffered.partition),
+                command.flush().buckets(),
+                _ -> {});
     }
 
     private CommitTransaction.Response commitRepair(CommitViewRepair command) {
@@ -190,31 +196,33 @@ public record MaterializedViewCommands(
         Optional<PartitionState> valid = partitions
                 .findPartition(repair)
                 .filter(partition -> repair.isValid(ViewPartitions.getCoverage(partition)));
-        return commitIfValid(command.commit(), valid, partition -> {
+        return commitIfValid(command.commit(), valid, new BitSet(), partition -> {
             ViewCoverage coverage = ViewPartitions.getCoverage(partition);
-            boolean subtractsRows =
-                    repair.appliesRemovals() && !command.commit().tablets().isEmpty();
-            if (subtractsRows) {
-                generations.recordSubtraction(partition);
-            }
             partitions.updateCoverage(
                     partition,
                     repair.appliesRemovals()
-                            ? coverage.applyRemovals(repair.throughRemovalNumber(), subtractsRows)
+                            ? coverage.applyRemovals(
+                                    repair.throughRemovalNumber(),
+                                    !command.commit().tablets().isEmpty())
                             : coverage.fillGaps(repair.versions()));
         });
     }
 
     /// Aborts the transaction if `target` is empty. `onCommit` runs only for the first copy of a commit.
-    private <T> CommitTransaction.Response commitIfValid(
-            CommitTransaction commit, Optional<T> target, Consumer<T> onCommit) {
+    private CommitTransaction.Response commitIfValid(
+            CommitTransaction commit,
+            Optional<PartitionState> target,
+            BitSet flushedBuckets,
+            Consumer<PartitionState> onCommit) {
         Optional<OpenTransaction> open = transactions.findTransaction(commit.transactionId());
-        if (target.isEmpty()) {
+        if (open.isEmpty() || target.isEmpty()) {
             open.ifPresent(transaction -> transactions.abortTransaction(transaction, "The view has changed meanwhile"));
+            return committer.commitTransaction(commit);
         }
-        CommitTransaction.Response response = committer.commitTransaction(commit);
-        if (open.isPresent() && response instanceof CommitTransaction.Committed) {
-            onCommit.accept(target.orElseThrow());
+        CommitTransaction.Response response =
+                generations.commitRows(target.get(), flushedBuckets, () -> committer.commitTransaction(commit));
+        if (response instanceof CommitTransaction.Committed) {
+            onCommit.accept(target.get());
         }
         return response;
     }

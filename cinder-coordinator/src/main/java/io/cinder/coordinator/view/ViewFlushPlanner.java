@@ -2,33 +2,52 @@ package io.cinder.coordinator.view;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.LeaderContext;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.NodeId;
 import io.cinder.core.id.PartitionId;
-import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.view.CloseViewGeneration;
 import io.cinder.protocol.view.RunViewFlush;
 import io.cinder.protocol.view.ViewFlush;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Closes the generations of views that have reached their age or lost a replica, and lets a node flush each closed
-/// one.
+/// Closes the generations of views that have reached their age or lost a replica, and lets nodes flush the closed ones.
+///
+/// For each tablet it asks one buffering replica, then the other, and then any replica to compute the rows from the
+/// base
+/// table. An attempt that is late keeps running beside the next one, and the first to commit wins. So a slow node or a
+/// lost buffer affects only its own tablets.
 public final class ViewFlushPlanner implements LeaderTask {
     private static final Logger LOG = LoggerFactory.getLogger(ViewFlushPlanner.class);
 
@@ -36,128 +55,228 @@ public final class ViewFlushPlanner implements LeaderTask {
     /// combines fewer rows.
     private static final Duration MAX_GENERATION_AGE = Duration.ofMinutes(1);
 
-    /// A lost message delays a flush by its timeout, which is this and [#TIMEOUT_PER_ROW] for each base row.
-    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(8);
+    /// An attempt is late after this and [#DELAY_PER_ROW] for each of its base rows.
+    private static final Duration MIN_HEDGE_DELAY = Duration.ofSeconds(2);
 
-    private static final Duration TIMEOUT_PER_ROW = Duration.ofNanos(2_000);
+    private static final Duration DELAY_PER_ROW = Duration.ofNanos(100);
 
     /// Memory bounds what a replica writes, however many base rows that stands for.
     private static final long MAX_COUNTED_ROW_COUNT = 16_000_000;
 
-    /// The time for the rows doubles with each expiry.
-    private static final int MAX_TIMEOUT_DOUBLINGS = 4;
-    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    /// Reading the base rows takes this many times as long as writing a buffer.
+    private static final int BASE_ROWS_FACTOR = 4;
 
-    /// A flush has a request to each replica of its partition.
-    private static final int MAX_RUNNING_COUNT = 16;
+    /// The timeout of an attempt is this many hedge delays.
+    private static final int DELAYS_PER_TIMEOUT = 5;
 
-    /// @param participants the runner and the live replicas, when the attempt started
-    private record Attempt(List<NodeRecord> participants, long startLogTimeMillis) {}
+    /// The time for the rows doubles with each timeout.
+    private static final int MAX_TIMEOUT_DOUBLINGS = 6;
 
-    private final Environment environment;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+    /// A node runs them one after another.
+    private static final int MAX_ATTEMPTS_PER_NODE = 8;
+
+    private static final int MAX_VISITED_TABLET_COUNT = 2_000;
+    private static final int MAX_CLOSED_PER_PASS = 16;
+
+    private record Source(NodeId nodeId, boolean readsBaseRows) {}
+
+    /// @param node its record when the attempt started
+    private record Attempt(Source source, NodeRecord node, BitSet buckets, long lateNanos) {}
+
+    /// The flush of one closed generation.
+    private static final class Progress {
+        final long endPosition;
+        final List<Attempt> attempts = new ArrayList<>();
+        final SetMultimap<Integer, NodeId> lostReplicasByBucket = HashMultimap.create();
+        final Multiset<Source> failureCounts = HashMultiset.create();
+        int timeoutCount;
+
+        Progress(long endPosition) {
+            this.endPosition = endPosition;
+        }
+    }
+
+    private final Scheduler scheduler;
     private final Rpc rpc;
     private final NodeRegistry nodes;
     private final ViewGenerations generations;
-    private final Map<PartitionId, Attempt> attempts = new TreeMap<>();
-    private final Multiset<PartitionId> timeoutCounts = HashMultiset.create();
+    private final BufferingPlanner buffering;
+    private final Map<PartitionId, Progress> flushes = new HashMap<>();
+    private final Set<PartitionId> checkedPartitionIds = new HashSet<>();
     private final List<Command<?>> commands = new ArrayList<>();
     private long checkedNodesVersion;
 
     public ViewFlushPlanner(LeaderContext term, NodeRegistry nodes, ViewGenerations generations) {
-        this.environment = term.environment();
+        this.scheduler = term.environment().scheduler();
         this.rpc = term.rpc();
         this.nodes = nodes;
         this.generations = generations;
+        buffering = new BufferingPlanner(nodes, term::getSlowdown);
     }
 
     @Override
     public List<Command<?>> planCommands(long logTimeMillis) {
-        // A node that has died or restarted will not respond, and the memory of all others fills until the timeout.
-        // The restart of a rack must not start a duplicate for each of its nodes.
-        attempts.values()
-                .removeIf(attempt -> logTimeMillis - attempt.startLogTimeMillis() >= MIN_TIMEOUT.toMillis()
-                        && attempt.participants().stream()
-                                .anyMatch(node -> node.changeIndex()
-                                        != nodes.getNode(node.getId()).changeIndex()));
-        boolean haveNodesChanged = nodes.getVersion() != checkedNodesVersion;
-        for (ViewGenerations.Buffered buffered : generations.getBufferedPartitions()) {
-            ViewGenerations.Stored stored = buffered.stored;
-            if (stored.closed() != null) {
-                if (commands.isEmpty()
-                        && attempts.size() < MAX_RUNNING_COUNT
-                        && !attempts.containsKey(buffered.partition.getId())) {
-                    startFlush(buffered, logTimeMillis);
-                }
-            } else if (commands.size() < MAX_RUNNING_COUNT
-                    && (logTimeMillis - requireNonNull(stored.open()).startLogTimeMillis()
-                                    >= MAX_GENERATION_AGE.toMillis()
-                            || (haveNodesChanged && hasLostReplica(buffered)))) {
-                commands.add(new CloseViewGeneration(stored.firstTabletId(), buffered.getOpenStart() + 1));
-            }
-        }
-        // A generation that waits for a flush or for the next pass is checked again.
-        if (commands.isEmpty() && attempts.isEmpty()) {
-            checkedNodesVersion = nodes.getVersion();
-        }
-        if (generations.getBufferedPartitions().isEmpty()) {
-            timeoutCounts.clear();
-        }
+        Collection<ViewGenerations.Buffered> partitions = generations.getBufferedPartitions();
+        // Handovers come first, so that they complete with the flush of a generation that this pass closes.
+        commands.addAll(buffering.planHandovers(partitions, logTimeMillis));
+        planClosures(partitions, logTimeMillis);
+        startFlushes(partitions.stream()
+                .filter(buffered -> buffered.stored.closed() != null)
+                .toList());
         List<Command<?>> planned = List.copyOf(commands);
         commands.clear();
         return planned;
     }
 
-    /// Returns whether a replica has died or restarted during the open generation. An idle one would not notice.
-    private boolean hasLostReplica(ViewGenerations.Buffered buffered) {
-        long startMillis = requireNonNull(buffered.stored.open()).startLogTimeMillis();
-        return streamReplicas(buffered.partition).anyMatch(node -> node.changeLogTimeMillis() > startMillis);
-    }
-
-    private Stream<NodeRecord> streamReplicas(PartitionState partition) {
-        return partition.getTablets().stream()
-                .flatMap(tablet -> tablet.getPlacement().toDescriptor().listDeltaReceiverIds().stream())
-                .distinct()
-                .map(nodes::getNode);
-    }
-
-    private void startFlush(ViewGenerations.Buffered buffered, long logTimeMillis) {
-        List<NodeRecord> liveNodes =
-                nodes.getNodes().stream().filter(NodeRecord::isAlive).toList();
-        if (liveNodes.isEmpty()) {
-            return;
+    private void planClosures(Collection<ViewGenerations.Buffered> partitions, long logTimeMillis) {
+        if (nodes.getVersion() != checkedNodesVersion || partitions.isEmpty()) {
+            checkedNodesVersion = nodes.getVersion();
+            checkedPartitionIds.clear();
         }
-        NodeRecord node = liveNodes.get(environment.random().nextInt(liveNodes.size()));
+        int visitedCount = 0;
+        for (ViewGenerations.Buffered buffered : partitions) {
+            if (buffered.stored.closed() != null || commands.size() >= MAX_CLOSED_PER_PASS) {
+                continue;
+            }
+            long startMillis = requireNonNull(buffered.stored.open()).startLogTimeMillis();
+            boolean isChecked =
+                    visitedCount < MAX_VISITED_TABLET_COUNT && checkedPartitionIds.add(buffered.partition.getId());
+            visitedCount += isChecked ? buffered.partition.getBucketCount() : 0;
+            if (logTimeMillis - startMillis >= MAX_GENERATION_AGE.toMillis()
+                    || (isChecked && hasLostReplica(buffered.partition, startMillis))) {
+                checkedPartitionIds.remove(buffered.partition.getId());
+                commands.add(new CloseViewGeneration(buffered.stored.firstTabletId(), buffered.getOpenStart() + 1));
+            }
+        }
+    }
+
+    /// Returns whether a replica has died or restarted since `startMillis`. An idle one would not notice.
+    private boolean hasLostReplica(PartitionState partition, long startMillis) {
+        return partition.getTablets().stream()
+                .flatMap(tablet -> BufferingAssignments.listReceiverIds(tablet).stream())
+                .anyMatch(nodeId -> nodes.getNode(nodeId).changeLogTimeMillis() > startMillis);
+    }
+
+    private void startFlushes(List<ViewGenerations.Buffered> closed) {
+        Map<PartitionId, Long> endPositions = new HashMap<>();
+        closed.forEach(buffered -> endPositions.put(buffered.partition.getId(), buffered.getOpenStart()));
+        flushes.entrySet()
+                .removeIf(entry -> endPositions.getOrDefault(entry.getKey(), -1L) != entry.getValue().endPosition);
+        Multiset<NodeId> attemptCounts = HashMultiset.create();
+        for (Progress progress : flushes.values()) {
+            // A node that has died or restarted will not respond.
+            progress.attempts.removeIf(attempt -> attempt.node().changeIndex()
+                    != nodes.getNode(attempt.node().getId()).changeIndex());
+            progress.attempts.forEach(
+                    attempt -> attemptCounts.add(attempt.node().getId()));
+        }
+        int visitedCount = 0;
+        // The newest partitions have the most deltas and queries.
+        for (ViewGenerations.Buffered buffered : closed.reversed()) {
+            if (visitedCount >= MAX_VISITED_TABLET_COUNT) {
+                return;
+            }
+            Progress progress =
+                    flushes.computeIfAbsent(buffered.partition.getId(), _ -> new Progress(buffered.getOpenStart()));
+            BitSet dueBuckets = buffered.listUnflushedBuckets();
+            progress.attempts.stream()
+                    .filter(attempt -> attempt.lateNanos() - scheduler.getNanoTime() > 0)
+                    .forEach(attempt -> dueBuckets.andNot(attempt.buckets()));
+            visitedCount += dueBuckets.cardinality();
+            Map<Source, BitSet> bucketsBySource = new LinkedHashMap<>();
+            dueBuckets.stream()
+                    .forEach(bucket -> chooseSource(
+                                    buffered.partition.getTablets().get(bucket), progress)
+                            .filter(source -> attemptCounts.count(source.nodeId()) < MAX_ATTEMPTS_PER_NODE)
+                            .ifPresent(source -> bucketsBySource
+                                    .computeIfAbsent(source, _ -> new BitSet())
+                                    .set(bucket)));
+            bucketsBySource.forEach((source, buckets) -> {
+                attemptCounts.add(source.nodeId());
+                startAttempt(buffered, progress, source, buckets);
+            });
+        }
+    }
+
+    /// Returns nothing while the tablet has no majority, or all sources are running.
+    private Optional<Source> chooseSource(TabletState tablet, Progress progress) {
+        int bucket = tablet.getIndex();
+        TabletDescriptor descriptor = tablet.getPlacement().toDescriptor();
+        List<NodeId> liveIds = descriptor.replicaNodeIds().stream()
+                .filter(nodeId -> nodes.getNode(nodeId).isAlive())
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (liveIds.size() < descriptor.getMajorityCount()) {
+            return Optional.empty();
+        }
+        // The replicas take turns.
+        Collections.rotate(liveIds, (int) (progress.endPosition % liveIds.size()));
+        Stream<Source> buffers = liveIds.stream()
+                .filter(BufferingAssignments.getReplicas(tablet).listReadableNodeIds(descriptor)::contains)
+                .filter(nodeId -> !progress.lostReplicasByBucket.containsEntry(bucket, nodeId))
+                .map(nodeId -> new Source(nodeId, /* readsBaseRows= */ false));
+        List<Source> runningSources = progress.attempts.stream()
+                .filter(attempt -> attempt.buckets().get(bucket))
+                .map(Attempt::source)
+                .toList();
+        // Most failures pass, so a buffer is tried twice before the base rows.
+        return Stream.concat(buffers, liveIds.stream().map(nodeId -> new Source(nodeId, /* readsBaseRows= */ true)))
+                .filter(source -> !Iterables.any(
+                        runningSources, running -> running.nodeId().equals(source.nodeId())))
+                .min(Comparator.<Source>comparingInt(
+                                source -> progress.failureCounts.count(source) + (source.readsBaseRows() ? 2 : 0))
+                        .thenComparing(source -> buffering.isSlow(source.nodeId())));
+    }
+
+    private void startAttempt(ViewGenerations.Buffered buffered, Progress progress, Source source, BitSet buckets) {
         PartitionState partition = buffered.partition;
-        PartitionId id = partition.getId();
-        var flush = new ViewFlush(id, ViewPartitions.getCoverage(partition).createSnapshot(buffered.getOpenStart()));
+        long rowCount = Math.min(
+                generations.estimateClosedRowCount(buffered) / partition.getBucketCount() * buckets.cardinality(),
+                MAX_COUNTED_ROW_COUNT);
+        Duration hedgeDelay = MIN_HEDGE_DELAY.plus(
+                DELAY_PER_ROW.multipliedBy(((source.readsBaseRows() ? BASE_ROWS_FACTOR : 1) * rowCount)
+                        << Math.min(progress.timeoutCount, MAX_TIMEOUT_DOUBLINGS)));
+        Duration timeout = hedgeDelay.multipliedBy(DELAYS_PER_TIMEOUT);
+        var flush = new ViewFlush(
+                partition.getId(), ViewPartitions.getCoverage(partition).createSnapshot(progress.endPosition), buckets);
         var request = new RunViewFlush(
                 flush,
                 partition.getTable().getDescriptor(),
                 partition.toDescriptor(),
-                MIN_TIMEOUT.plus(TIMEOUT_PER_ROW.multipliedBy(
-                        Math.min(generations.estimateClosedRowCount(buffered), MAX_COUNTED_ROW_COUNT)
-                                << Math.min(timeoutCounts.count(id), MAX_TIMEOUT_DOUBLINGS))));
-        Stream<NodeRecord> replicas = streamReplicas(partition).filter(NodeRecord::isAlive);
-        var attempt = new Attempt(Stream.concat(Stream.of(node), replicas).toList(), logTimeMillis);
-        attempts.put(id, attempt);
+                timeout,
+                source.readsBaseRows()
+                        ? generations.describeBaseRows(
+                                partition,
+                                requireNonNull(buffered.stored.closed()).versions(),
+                                timeout)
+                        : null);
+        if (source.readsBaseRows()) {
+            LOG.info(
+                    "Computing the recent rows of buckets={} of partitionId={} of materialized view '{}' from its table",
+                    buckets,
+                    partition.getId(),
+                    request.view().getName());
+        }
+        var attempt = new Attempt(
+                source, nodes.getNode(source.nodeId()), buckets, scheduler.getNanoTime() + hedgeDelay.toNanos());
+        progress.attempts.add(attempt);
         Futures.addCallback(
-                rpc.call(node.descriptor().address(), request, request.timeout()),
-                environment.scheduler(),
+                rpc.call(attempt.node().descriptor().address(), request, timeout),
+                scheduler,
                 response -> {
-                    attempts.remove(id, attempt);
-                    timeoutCounts.setCount(id, 0);
-                    if (response.isLost()) {
-                        LOG.warn(
-                                "No replica has the recent deltas of partitionId={} of materialized view '{}'; they are computed again",
-                                id,
-                                request.view().getName());
-                        commands.add(new MaterializedViewCommands.DiscardViewGeneration(flush));
-                    }
+                    progress.attempts.remove(attempt);
+                    response.lostBuckets().stream()
+                            .forEach(bucket -> progress.lostReplicasByBucket.put(bucket, source.nodeId()));
                 },
                 failure -> {
-                    LOG.debug("Cannot flush partitionId={}: {}", id, failure.getCode());
-                    timeoutCounts.add(id, failure.getCode() == ErrorCode.TIMEOUT ? 1 : 0);
-                    environment.scheduler().schedule(RETRY_DELAY, () -> attempts.remove(id, attempt));
+                    LOG.debug("Cannot flush partitionId={}: {}", flush.partitionId(), failure.getCode());
+                    progress.failureCounts.add(source);
+                    progress.timeoutCount += failure.getCode() == ErrorCode.TIMEOUT ? 1 : 0;
+                    scheduler.schedule(RETRY_DELAY, () -> progress.attempts.remove(attempt));
+                    if (source.readsBaseRows() && !failure.getCode().isRetryable()) {
+                        commands.add(new MaterializedViewCommands.AbandonViewFlush(flush));
+                    }
                 });
     }
 }

@@ -13,11 +13,14 @@ import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.coordinator.transaction.ViewMaintenance;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.NodeId;
 import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.metadata.TabletVersionRanges;
-import io.cinder.protocol.metadata.ViewCoverage;
+import io.cinder.protocol.metadata.ViewFlushState;
+import io.cinder.protocol.metadata.ViewSpread;
+import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.transaction.ViewDeltas;
 import io.cinder.protocol.view.CloseViewGeneration;
@@ -26,7 +29,10 @@ import io.cinder.protocol.view.ReadViewCommits;
 import io.cinder.protocol.view.RunViewRepair;
 import io.cinder.protocol.view.ViewFlush;
 import io.cinder.protocol.view.ViewRepair;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,26 +40,31 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// The deltas that only the memory of a view's replicas holds. Confined to the event loop.
 ///
 /// A commit adds its deltas to the view partition's *open generation*, and stores nothing for that. A *closed*
-/// generation is being flushed. If it is lost instead, its base versions become gaps.
+/// generation is being flushed, tablet by tablet: from the memory of a replica, or else from its base versions.
 public final class ViewGenerations implements ViewMaintenance {
     /// @param startVersions those of the base tablets before its first commit
     /// @param uncoveredVersions the later ones that were committed without deltas
-    record Open(long[] startVersions, List<TabletVersionRanges> uncoveredVersions, long startLogTimeMillis) {}
+    /// @param buckets those that have a delta
+    record Open(
+            long[] startVersions,
+            List<TabletVersionRanges> uncoveredVersions,
+            BitSet buckets,
+            long startLogTimeMillis) {}
 
     record Closed(long endPosition, List<TabletVersionRanges> versions) {}
 
-    /// @param subtractedPosition the tablets may hold negative rows for the deltas through this position
     record Stored(
             TabletId firstTabletId,
             @Nullable Closed closed,
-            @Nullable Open open,
-            long subtractedPosition) {}
+            @Nullable Open open) {}
 
     /// A view partition with at least one generation.
     static final class Buffered {
@@ -68,7 +79,18 @@ public final class ViewGenerations implements ViewMaintenance {
         }
 
         long getFlushedPosition() {
-            return ViewPartitions.getCoverage(partition).flushedPosition();
+            return getFlushState(partition).flushedPosition();
+        }
+
+        /// Returns the buckets that have yet to flush the closed generation.
+        BitSet listUnflushedBuckets() {
+            ViewFlushState state = getFlushState(partition);
+            var buckets = new BitSet();
+            partition
+                    .getTablets()
+                    .forEach(tablet ->
+                            buckets.set(tablet.getIndex(), state.needsFlush(tablet.getIndex(), tablet.getVersion())));
+            return buckets;
         }
 
         long getOpenStart() {
@@ -80,6 +102,7 @@ public final class ViewGenerations implements ViewMaintenance {
     private final StateStore store;
     private final TabletDirectory tablets;
     private final ViewPartitions partitions;
+    private final BufferingAssignments assignments;
     private final StoredMap<Stored> storedGenerations;
     private final Map<PartitionId, Buffered> bufferedPartitions = new TreeMap<>();
 
@@ -87,6 +110,7 @@ public final class ViewGenerations implements ViewMaintenance {
         this.store = store;
         this.tablets = tablets;
         this.partitions = partitions;
+        assignments = new BufferingAssignments(tablets, partitions);
         storedGenerations = store.openMap(RecordType.VIEW_GENERATIONS, Stored.class);
         storedGenerations.forEachValue(stored -> {
             PartitionState partition =
@@ -120,15 +144,23 @@ public final class ViewGenerations implements ViewMaintenance {
         addedVersions.forEach((base, versions) -> {
             for (PartitionState partition : partitions.listViewPartitions(base)) {
                 ViewDeltas.Partition sent = deltasByPartition.get(partition.getId());
-                if (sent == null) {
+                // The rows of a spread value must be where a later computation of the deltas puts them.
+                if (sent == null
+                        || sent.spreadCount()
+                                != ViewSpread.selectForTransaction(
+                                                ViewPartitions.getCoverage(partition)
+                                                        .routing()
+                                                        .spreads(),
+                                                transactionId.value())
+                                        .size()) {
                     addGaps(partition, versions);
                 } else if (!sent.buckets().isEmpty()) {
-                    Buffered buffered = openGeneration(partition, base);
+                    Buffered buffered = openGeneration(partition, base, sent.buckets());
                     getLog(buffered)
                             .addCommit(
                                     new ReadViewCommits.Commit(
                                             base.getVersionSum() + 1, transactionId, buffered.getOpenStart()),
-                                    sent,
+                                    sent.buckets(),
                                     versions);
                 }
             }
@@ -147,26 +179,29 @@ public final class ViewGenerations implements ViewMaintenance {
         for (ReadViewCommits.Cursor cursor : request.cursors()) {
             tablets.findTablet(cursor.tabletId())
                     .filter(tablet -> tablet.getPartition().getViewCoverage() != null
-                            && tablet.getPlacement()
-                                    .toDescriptor()
-                                    .listDeltaReceiverIds()
-                                    .contains(request.nodeId()))
-                    .ifPresent(tablet -> results.add(listCommits(tablet, cursor.position())));
+                            && BufferingAssignments.listReceiverIds(tablet).contains(request.nodeId()))
+                    .ifPresent(tablet -> results.add(listCommits(tablet, request.nodeId(), cursor.position())));
         }
         return new ReadViewCommits.Response(results);
     }
 
     DescribeViewCommit.Response describeCommit(DescribeViewCommit request) {
         Optional<Buffered> buffered = findBuffered(request.tabletId());
-        DeltaCommitLog.Source source = buffered.flatMap(found -> getLog(found).findSource(request.position()))
+        List<TabletVersionRanges> versions = buffered.flatMap(
+                        found -> getLog(found).findBaseVersions(request.position()))
                 .orElseThrow(() -> new CinderException(
                         ErrorCode.VERSION_NOT_AVAILABLE,
                         "The commit at position=%d of tabletId=%s is no longer known"
                                 .formatted(request.position(), request.tabletId())));
-        PartitionState partition = buffered.orElseThrow().partition;
+        return new DescribeViewCommit.Response(
+                describeBaseRows(buffered.orElseThrow().partition, versions, request.timeout()));
+    }
+
+    /// Describes the scan from which the deltas of `versions` can be computed. It has no removals, because the
+    /// tablets subtract removed rows whether or not those are still buffered.
+    RunViewRepair describeBaseRows(PartitionState partition, List<TabletVersionRanges> versions, Duration timeout) {
         PartitionState base = partitions.getBasePartition(partition);
-        List<TabletVersionRanges> versions = source.baseVersions();
-        var scan = new RunViewRepair(
+        return new RunViewRepair(
                 new ViewRepair(partition.getTable().getId(), partition.getKey(), partition.getId(), 0, 0, 0, versions),
                 base.getTable().getDescriptor(),
                 partition.toDescriptor(),
@@ -179,13 +214,9 @@ public final class ViewGenerations implements ViewMaintenance {
                 store.getLogIndex(),
                 List.of(),
                 List.of(),
-                request.timeout(),
+                timeout,
                 base.getBucketSets().isEmpty() ? null : base.toDescriptor(),
                 /* isBulk= */ false);
-        return new DescribeViewCommit.Response(
-                scan,
-                source.transactionId(),
-                List.copyOf(ViewPartitions.getCoverage(partition).spreadHashes().subList(0, source.spreadCount())));
     }
 
     /// Estimates the base rows of the closed generation.
@@ -198,11 +229,13 @@ public final class ViewGenerations implements ViewMaintenance {
         return Collections.unmodifiableCollection(bufferedPartitions.values());
     }
 
-    /// Returns the partition of `flush`, if its generation is still the closed one.
+    /// Returns the partition of `flush`, if its generation is the closed one and none of its tablets has flushed
+    /// that.
     Optional<Buffered> findClosedGeneration(ViewFlush flush) {
         return Optional.ofNullable(bufferedPartitions.get(flush.partitionId()))
                 .filter(buffered -> buffered.stored.closed() != null
-                        && buffered.getOpenStart() == flush.deltas().position());
+                        && buffered.getOpenStart() == flush.deltas().position()
+                        && containsAll(buffered.listUnflushedBuckets(), flush.buckets()));
     }
 
     void closeGeneration(CloseViewGeneration command) {
@@ -226,56 +259,78 @@ public final class ViewGenerations implements ViewMaintenance {
             }
         }
         storeGenerations(buffered, new Closed(base.getVersionSum(), versions), null);
+        setUnflushedBuckets(buffered, open.buckets());
     }
 
-    /// Ends the closed generation, whose rows the tablets now have.
-    void endGeneration(Buffered buffered) {
-        endGeneration(buffered, ViewPartitions.getCoverage(buffered.partition));
-    }
-
-    /// Turns the closed generation into gaps.
-    void discardGeneration(Buffered buffered) {
-        if (buffered.stored.subtractedPosition() > buffered.getFlushedPosition()) {
-            // The repair of the gaps would leave out the removed rows, which the tablets have already subtracted.
-            partitions.dropPartition(buffered.partition);
-        } else {
-            endGeneration(
-                    buffered,
-                    ViewPartitions.getCoverage(buffered.partition)
-                            .discardDeltas(
-                                    requireNonNull(buffered.stored.closed()).versions()));
-        }
-    }
-
-    /// Notes that the tablets of `partition` have got negative rows, which may be those of buffered deltas.
-    void recordSubtraction(PartitionState partition) {
+    /// Runs `commit`, which may add a version to each tablet of `partition`.
+    ///
+    /// @param flushedBuckets those to which it adds the closed generation
+    CommitTransaction.Response commitRows(
+            PartitionState partition, BitSet flushedBuckets, Supplier<CommitTransaction.Response> commit) {
         Buffered buffered = bufferedPartitions.get(partition.getId());
-        if (buffered != null) {
-            Stored stored = buffered.stored;
-            buffered.stored = new Stored(
-                    stored.firstTabletId(),
-                    stored.closed(),
-                    stored.open(),
-                    partitions.getBasePartition(partition).getVersionSum());
-            storedGenerations.putValue(partition.getId().value(), buffered.stored);
+        BitSet unflushed = buffered == null ? new BitSet() : buffered.listUnflushedBuckets();
+        CommitTransaction.Response response = commit.get();
+        if (!(response instanceof CommitTransaction.Committed) || buffered == null || unflushed.isEmpty()) {
+            return response;
         }
+        unflushed.andNot(flushedBuckets);
+        if (unflushed.isEmpty()) {
+            endGeneration(buffered);
+        } else if (!unflushed.equals(buffered.listUnflushedBuckets())) {
+            setUnflushedBuckets(buffered, unflushed);
+        }
+        return response;
     }
 
-    private void endGeneration(Buffered buffered, ViewCoverage coverage) {
+    /// Returns the end of the last generation as far as it is known, or nothing if no delta is buffered. A flush
+    /// will reach that position.
+    OptionalLong findBufferedEnd(PartitionState partition) {
+        Buffered buffered = bufferedPartitions.get(partition.getId());
+        return buffered == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(
+                        buffered.stored.open() == null
+                                ? buffered.getOpenStart()
+                                : partitions.getBasePartition(partition).getVersionSum());
+    }
+
+    private static boolean containsAll(BitSet buckets, BitSet subset) {
+        return subset.stream().allMatch(buckets::get);
+    }
+
+    private static ViewFlushState getFlushState(PartitionState partition) {
+        return ViewPartitions.getCoverage(partition).flushState();
+    }
+
+    private void setFlushState(PartitionState partition, ViewFlushState state) {
+        partitions.updateCoverage(
+                partition, ViewPartitions.getCoverage(partition).withFlushState(state));
+    }
+
+    private void setUnflushedBuckets(Buffered buffered, BitSet buckets) {
+        long[] versions = buffered.partition.copyTabletVersions();
+        Arrays.setAll(versions, bucket -> buckets.get(bucket) ? versions[bucket] + 1 : 0);
+        setFlushState(
+                buffered.partition,
+                new ViewFlushState(buffered.getFlushedPosition(), true, buffered.getOpenStart(), versions));
+    }
+
+    private void endGeneration(Buffered buffered) {
         long endPosition = buffered.getOpenStart();
         Open open = buffered.stored.open();
-        partitions.updateCoverage(buffered.partition, coverage.withBuffer(endPosition, open != null));
+        setFlushState(buffered.partition, ViewFlushState.ofFlushed(endPosition, open != null));
         if (open == null) {
             deleteGenerations(buffered.partition);
         } else {
             storeGenerations(buffered, null, open);
             getLog(buffered).evictThrough(endPosition);
         }
+        assignments.completeHandovers(buffered.partition, endPosition);
     }
 
-    private ReadViewCommits.TabletCommits listCommits(TabletState tablet, long afterPosition) {
+    private ReadViewCommits.TabletCommits listCommits(TabletState tablet, NodeId nodeId, long afterPosition) {
         PartitionState partition = tablet.getPartition();
-        long flushedPosition = ViewPartitions.getCoverage(partition).flushedPosition();
+        long flushedPosition = getFlushState(partition).getFlushedPosition(tablet.getIndex(), tablet.getVersion());
         long position = partitions.getBasePartition(partition).getVersionSum();
         Buffered buffered = bufferedPartitions.get(partition.getId());
         if (buffered == null) {
@@ -283,12 +338,15 @@ public final class ViewGenerations implements ViewMaintenance {
                     tablet.getId(), flushedPosition, flushedPosition, position, List.of());
         }
         DeltaCommitLog log = getLog(buffered);
+        // A replica that joins would try in vain to fetch all earlier deltas.
+        long evictedPosition = Math.max(
+                log.getEvictedPosition(tablet.getIndex()), BufferingAssignments.getJoinPosition(tablet, nodeId));
         return new ReadViewCommits.TabletCommits(
                 tablet.getId(),
-                log.getEvictedPosition(tablet.getIndex()),
+                evictedPosition,
                 flushedPosition,
                 position,
-                log.listCommitsAfter(tablet.getIndex(), afterPosition));
+                log.listCommitsAfter(tablet.getIndex(), Math.max(afterPosition, evictedPosition)));
     }
 
     private Optional<Buffered> findBuffered(TabletId tabletId) {
@@ -300,30 +358,34 @@ public final class ViewGenerations implements ViewMaintenance {
         if (buffered.log == null) {
             // Without an open generation, later commits had no deltas. No flush would reach their positions, so
             // evicting them would leave each replica with a permanent hole.
-            long evictedPosition = buffered.stored.open() == null
-                    ? buffered.getOpenStart()
-                    : partitions.getBasePartition(buffered.partition).getVersionSum();
-            buffered.log = new DeltaCommitLog(buffered.partition.getBucketCount(), evictedPosition);
+            buffered.log = new DeltaCommitLog(
+                    buffered.partition.getBucketCount(),
+                    findBufferedEnd(buffered.partition).orElseThrow());
         }
         return buffered.log;
     }
 
-    private Buffered openGeneration(PartitionState partition, PartitionState base) {
+    private Buffered openGeneration(PartitionState partition, PartitionState base, BitSet buckets) {
         Buffered buffered = bufferedPartitions.get(partition.getId());
         if (buffered == null) {
-            ViewCoverage coverage = ViewPartitions.getCoverage(partition);
-            partitions.updateCoverage(
-                    partition, coverage.withBuffer(coverage.flushedPosition(), /* hasDeltas= */ true));
+            long flushedPosition = getFlushState(partition).flushedPosition();
+            setFlushState(partition, ViewFlushState.ofFlushed(flushedPosition, /* hasBufferedDeltas= */ true));
             buffered = new Buffered(
-                    partition, new Stored(partition.getTablets().getFirst().getId(), null, null, 0));
-            buffered.log = new DeltaCommitLog(partition.getBucketCount(), coverage.flushedPosition());
+                    partition, new Stored(partition.getTablets().getFirst().getId(), null, null));
+            buffered.log = new DeltaCommitLog(partition.getBucketCount(), flushedPosition);
             bufferedPartitions.put(partition.getId(), buffered);
         }
-        if (buffered.stored.open() == null) {
+        Open open = buffered.stored.open();
+        var allBuckets = (BitSet) buckets.clone();
+        if (open == null) {
+            open = new Open(base.copyTabletVersions(), List.of(), new BitSet(), store.getLogTimeMillis());
+        }
+        allBuckets.or(open.buckets());
+        if (!allBuckets.equals(open.buckets())) {
             storeGenerations(
                     buffered,
                     buffered.stored.closed(),
-                    new Open(base.copyTabletVersions(), List.of(), store.getLogTimeMillis()));
+                    new Open(open.startVersions(), open.uncoveredVersions(), allBuckets, open.startLogTimeMillis()));
         }
         return buffered;
     }
@@ -341,13 +403,16 @@ public final class ViewGenerations implements ViewMaintenance {
             storeGenerations(
                     buffered,
                     buffered.stored.closed(),
-                    new Open(open.startVersions(), List.copyOf(uncovered.values()), open.startLogTimeMillis()));
+                    new Open(
+                            open.startVersions(),
+                            List.copyOf(uncovered.values()),
+                            open.buckets(),
+                            open.startLogTimeMillis()));
         }
     }
 
     private void storeGenerations(Buffered buffered, @Nullable Closed closed, @Nullable Open open) {
-        buffered.stored =
-                new Stored(buffered.stored.firstTabletId(), closed, open, buffered.stored.subtractedPosition());
+        buffered.stored = new Stored(buffered.stored.firstTabletId(), closed, open);
         storedGenerations.putValue(buffered.partition.getId().value(), buffered.stored);
     }
 

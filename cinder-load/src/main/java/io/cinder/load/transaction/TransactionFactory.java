@@ -121,12 +121,11 @@ public final class TransactionFactory {
                         begin,
                         context.callCoordinator(begin)
                                 .thenApply(outcome -> new ReserveTransaction.Response(outcome, false)))
-                .thenApply(response -> joinPartitionLoad(
+                .thenApply(response -> openPartitionLoad(
                         ((BeginTransaction.Started) response.outcome()).transactionId(), descriptor, partition));
     }
 
-    /// Lets this node write tablets of a partition load that any node has begun. No other may write the same ones.
-    public LoadTransaction joinPartitionLoad(
+    private LoadTransaction openPartitionLoad(
             TransactionId transactionId, TableDescriptor descriptor, PartitionSnapshot partition) {
         var table = new TableSnapshot(
                 descriptor, 0, 0, ImmutableSortedMap.of(partition.descriptor().key(), partition), List.of());

@@ -1,21 +1,25 @@
 package io.cinder.load.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TableId;
-import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
-import io.cinder.protocol.metadata.ViewCoverage;
+import io.cinder.protocol.metadata.ViewRouting;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.TableWrite;
@@ -31,7 +35,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
@@ -55,13 +58,7 @@ final class ViewDeltaSender {
 
     private static final class ViewWrite {
         final TableId baseTableId;
-
-        /// By partition key, then by bucket.
-        final Map<Long, ListMultimap<Integer, ByteBuffer>> deltas = new TreeMap<>();
-
-        /// By partition key. The first choice is final, and empty if it spreads nothing.
-        final Map<Long, Optional<Spread>> spreads = new HashMap<>();
-
+        final Map<Long, PartitionWrite> partitionsByKey = new TreeMap<>();
         final List<ViewDeltas.Partition> sentPartitions = new ArrayList<>();
         long sourceRowCount;
 
@@ -69,25 +66,38 @@ final class ViewDeltaSender {
             this.baseTableId = baseTableId;
         }
 
-        ListMultimap<Integer, ByteBuffer> getBuckets(long partitionKey) {
-            return deltas.computeIfAbsent(
-                    partitionKey,
-                    _ -> MultimapBuilder.treeKeys().arrayListValues().build());
+        PartitionWrite getPartition(long key) {
+            return partitionsByKey.computeIfAbsent(key, _ -> new PartitionWrite());
         }
     }
 
-    private record Spread(PartitionId partitionId, KeySpreading routing) {}
+    private static final class PartitionWrite {
+        /// With the buckets of their hashes.
+        final List<EncodedSegment> deltas = new ArrayList<>();
 
-    /// @param bufferCount of those of the tablet's bucket
-    private record Sent(int partCount, int bufferCount) {}
+        final Multiset<Integer> sentPartCounts = TreeMultiset.create();
+        int sentDeltaCount;
+
+        /// What the sent parts were routed by.
+        @Nullable
+        Route route;
+
+        void forgetSentParts() {
+            sentPartCounts.clear();
+            sentDeltaCount = 0;
+        }
+    }
+
+    private record Route(PartitionId partitionId, int spreadCount) {}
 
     private final TransactionContext context;
     private final TransactionId transactionId;
     private final Map<TableId, ViewWrite> views = new TreeMap<>();
-    private final Map<TabletId, Sent> sentByTablet = new HashMap<>();
+
     private @Nullable MemoryReservation memory;
     private long unsentBytes;
     private long firstSendNanos;
+    private boolean hasSentParts;
     private boolean isClosed;
 
     ViewDeltaSender(TransactionContext context, TransactionId transactionId) {
@@ -119,7 +129,8 @@ final class ViewDeltaSender {
                         .filter(view -> view.logIndex() >= getLayoutVersion.applyAsLong(entry.getValue().baseTableId)
                                 && view.partitions()
                                         .keySet()
-                                        .containsAll(entry.getValue().deltas.keySet()))
+                                        .containsAll(
+                                                entry.getValue().partitionsByKey.keySet()))
                         .isPresent());
         CompletableFuture<?> refresh = isCached
                 ? CompletableFuture.allOf()
@@ -127,11 +138,12 @@ final class ViewDeltaSender {
                         List.copyOf(views.keySet()), context.config().coordinatorTimeout());
         // An outdated placement is harmless: replicas fetch what they miss, and the commit checks the partitions.
         return refresh.handle((_, _) -> {
-            if (!isCached || haveEarlyPartsAged()) {
-                sentByTablet.clear();
+            if (haveEarlyPartsAged()) {
+                hasSentParts = false;
+                views.values().forEach(view -> view.partitionsByKey.values().forEach(PartitionWrite::forgetSentParts));
             }
             sendMessages(/* isLast= */ true);
-            views.values().forEach(view -> view.deltas.clear());
+            views.values().forEach(view -> view.partitionsByKey.clear());
             releaseMemory();
             return Empty.INSTANCE;
         });
@@ -161,7 +173,7 @@ final class ViewDeltaSender {
 
     /// A slow load sends all its deltas again at its end, so that they do not expire on the replicas.
     private boolean haveEarlyPartsAged() {
-        return !sentByTablet.isEmpty() && getAgeNanos() > SendViewDeltas.MAX_COMMIT_DELAY.toNanos() / 4;
+        return hasSentParts && getAgeNanos() > SendViewDeltas.MAX_COMMIT_DELAY.toNanos() / 4;
     }
 
     private long getAgeNanos() {
@@ -179,7 +191,7 @@ final class ViewDeltaSender {
             // A view's filter can leave a partition without any delta, which the load still covers.
             for (ViewWrite view : views.values()) {
                 if (view.baseTableId.equals(batch.tableId())) {
-                    batch.segments().forEach(segment -> view.getBuckets(segment.partitionKey()));
+                    batch.segments().forEach(segment -> view.getPartition(segment.partitionKey()));
                 }
             }
         }
@@ -194,32 +206,10 @@ final class ViewDeltaSender {
         view.sourceRowCount += delta.sourceRowCount();
         long sizeBytes = 0;
         for (EncodedSegment rows : delta.segments()) {
-            ListMultimap<Integer, ByteBuffer> buckets = view.getBuckets(rows.partitionKey());
-            view.spreads
-                    .computeIfAbsent(rows.partitionKey(), key -> findSpread(delta.viewId(), key))
-                    .ifPresentOrElse(
-                            spread -> spread.routing()
-                                    .routeDelta(
-                                            rows.bytes(),
-                                            rows.bucketIndex(),
-                                            (part, bucket) -> buckets.put(bucket, part)),
-                            () -> buckets.put(rows.bucketIndex(), rows.bytes()));
+            view.getPartition(rows.partitionKey()).deltas.add(rows);
             sizeBytes += rows.bytes().remaining();
         }
         return sizeBytes;
-    }
-
-    private Optional<Spread> findSpread(TableId viewId, long partitionKey) {
-        return context.node()
-                .metadata()
-                .findCachedTable(viewId)
-                .map(view -> view.partitions().get(partitionKey))
-                .map(PartitionSnapshot::descriptor)
-                .flatMap(partition -> Optional.ofNullable(partition.viewCoverage())
-                        .map(ViewCoverage::spreadHashes)
-                        .filter(hashes -> !hashes.isEmpty())
-                        .map(hashes -> new Spread(
-                                partition.id(), new KeySpreading(hashes, partition.bucketCount(), transactionId))));
     }
 
     private void reserveMemory(long sizeBytes) {
@@ -246,7 +236,8 @@ final class ViewDeltaSender {
 
     private void sendMessages(boolean isLast) {
         NodeContext node = context.node();
-        firstSendNanos = sentByTablet.isEmpty() ? context.getScheduler().getNanoTime() : firstSendNanos;
+        firstSendNanos = hasSentParts ? firstSendNanos : context.getScheduler().getNanoTime();
+        hasSentParts = true;
         unsentBytes = 0;
         ListMultimap<NodeId, SendViewDeltas.Delta> deltasByNode =
                 MultimapBuilder.linkedHashKeys().arrayListValues().build();
@@ -269,37 +260,59 @@ final class ViewDeltaSender {
             TableSnapshot table,
             boolean isLast,
             ListMultimap<NodeId, SendViewDeltas.Delta> deltasByNode) {
-        view.deltas.forEach((key, buffersByBucket) -> {
-            PartitionSnapshot partition = table.partitions().get(key);
-            Spread spread = view.spreads.getOrDefault(key, Optional.empty()).orElse(null);
-            // The queries of a rebuilt partition would not look for the spread rows.
-            if (partition == null
-                    || (spread != null
-                            && !spread.partitionId()
-                                    .equals(partition.descriptor().id()))) {
+        view.partitionsByKey.forEach((key, write) -> {
+            PartitionSnapshot snapshot = table.partitions().get(key);
+            if (snapshot == null) {
                 return;
             }
-            var buckets = new BitSet();
-            for (int bucket : buffersByBucket.keySet()) {
-                buckets.set(bucket);
-                TabletDescriptor tablet = partition.descriptor().tablets().get(bucket);
-                SendViewDeltas.Delta part = takeNextPart(tablet.id(), buffersByBucket.get(bucket), isLast);
-                tablet.listDeltaReceiverIds().forEach(nodeId -> deltasByNode.put(nodeId, part));
+            PartitionDescriptor partition = snapshot.descriptor();
+            ViewRouting routing = requireNonNull(partition.viewCoverage()).routing();
+            var spreading = new KeySpreading(routing.spreads(), partition.bucketCount(), transactionId.value());
+            var route = new Route(partition.id(), spreading.getSpreadCount());
+            if (write.route != null && !write.route.equals(route)) {
+                // Only a delta in one part replaces the parts that were sent.
+                if (!isLast) {
+                    return;
+                }
+                write.forgetSentParts();
             }
+            write.route = route;
+            var buckets = new BitSet();
+            takeUnsentRows(write, spreading, isLast).forEach((bucket, rows) -> {
+                buckets.set(bucket);
+                TabletDescriptor tablet = partition.tablets().get(bucket);
+                var part = new SendViewDeltas.Delta(
+                        tablet.id(),
+                        transactionId,
+                        write.sentPartCounts.add(bucket, 1),
+                        isLast,
+                        DeltaEncoder.concatenateDeltas(rows));
+                routing.getBufferingReplicas(bucket)
+                        .listReceiverIds(tablet)
+                        .forEach(nodeId -> deltasByNode.put(nodeId, part));
+            });
             if (isLast) {
-                view.sentPartitions.add(new ViewDeltas.Partition(
-                        partition.descriptor().id(),
-                        buckets,
-                        spread == null ? 0 : spread.routing().hashes().size()));
+                view.sentPartitions.add(new ViewDeltas.Partition(partition.id(), buckets, route.spreadCount()));
             }
         });
     }
 
-    private SendViewDeltas.Delta takeNextPart(TabletId tabletId, List<ByteBuffer> buffers, boolean isLast) {
-        Sent sent = sentByTablet.getOrDefault(tabletId, new Sent(0, 0));
-        sentByTablet.put(tabletId, new Sent(sent.partCount() + 1, buffers.size()));
-        List<ByteBuffer> unsent = buffers.subList(sent.bufferCount(), buffers.size());
-        return new SendViewDeltas.Delta(
-                tabletId, transactionId, sent.partCount(), isLast, DeltaEncoder.concatenateDeltas(unsent));
+    /// Returns them by bucket. In the last round, that includes each bucket that has got a part.
+    private static Map<Integer, List<ByteBuffer>> takeUnsentRows(
+            PartitionWrite write, KeySpreading spreading, boolean isLast) {
+        Map<Integer, List<ByteBuffer>> rowsByBucket = new TreeMap<>();
+        if (isLast) {
+            write.sentPartCounts.elementSet().forEach(bucket -> rowsByBucket.put(bucket, new ArrayList<>()));
+        }
+        for (EncodedSegment delta : write.deltas.subList(write.sentDeltaCount, write.deltas.size())) {
+            spreading.routeDelta(
+                    delta.bytes(),
+                    delta.bucketIndex(),
+                    (rows, bucket) -> rowsByBucket
+                            .computeIfAbsent(bucket, _ -> new ArrayList<>())
+                            .add(rows));
+        }
+        write.sentDeltaCount = write.deltas.size();
+        return rowsByBucket;
     }
 }

@@ -42,8 +42,8 @@ public enum Feature {
     KEY_TABLES(FeatureLevel.LEVEL_4, "A PRIMARY KEY or UNIQUE KEY table"),
 
     /// View definitions, the coverage and the generations of their partitions, deltas in commits, the messages of
-    /// the package `view`, scans of some versions or of a `ViewSnapshot`, the plan step `CachedTopGroups`, and
-    /// segments of format version 3.
+    /// the package `view`, scans of some versions or of a `ViewSnapshot`, the plan steps `CachedTopGroups` and
+    /// `SelectViewBucket`, and segments of format version 3.
     MATERIALIZED_VIEWS(FeatureLevel.LEVEL_4, "A materialized view"),
 
     /// The type kinds `JSON`, `ARRAY`, `MAP` and `STRUCT` with `DataType.fields`, in schemas and in plans.

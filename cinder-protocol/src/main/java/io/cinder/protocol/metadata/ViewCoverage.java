@@ -1,6 +1,5 @@
 package io.cinder.protocol.metadata;
 
-import com.google.common.collect.ImmutableList;
 import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TabletId;
 import java.util.List;
@@ -19,11 +18,8 @@ import java.util.TreeMap;
 /// @param gaps the versions of base tablets that have no deltas in the view, by tablet ID; none is empty
 /// @param appliedRemovalNumber the sequence number of the last removal that the view reflects
 /// @param lastRemovalNumber the sequence number of the last removal of the base table
-/// @param repairCount how many repairs have been committed, and how many generations of deltas discarded
+/// @param repairCount how many repairs have been committed
 /// @param hasNegativeRows whether a repair has subtracted rows, so that a group can have the count 0
-/// @param flushedPosition no delta through this position is buffered any more
-/// @param hasBufferedDeltas whether any later one is
-/// @param spreadHashes of the values of the hash columns whose rows are in several tablets; they are only appended
 public record ViewCoverage(
         PartitionId basePartitionId,
         List<TabletVersionRanges> gaps,
@@ -31,22 +27,31 @@ public record ViewCoverage(
         long lastRemovalNumber,
         long repairCount,
         boolean hasNegativeRows,
-        long flushedPosition,
-        boolean hasBufferedDeltas,
-        List<Long> spreadHashes) {
-
+        ViewFlushState flushState,
+        ViewRouting routing) {
     /// Returns the coverage of an empty view partition, without gaps.
     public static ViewCoverage createEmpty(PartitionId basePartitionId, long removalNumber) {
         return new ViewCoverage(
-                basePartitionId, List.of(), removalNumber, removalNumber, 0, false, 0, false, List.of());
+                basePartitionId,
+                List.of(),
+                removalNumber,
+                removalNumber,
+                0,
+                false,
+                ViewFlushState.ofFlushed(0, false),
+                ViewRouting.DEFAULT);
     }
 
+    /// Returns the snapshot of a tablet that has not flushed the closed generation.
+    ///
     /// @param basePosition the position of the base partition at the log index of this coverage
     public ViewSnapshot createSnapshot(long basePosition) {
-        return new ViewSnapshot(repairCount, flushedPosition, hasBufferedDeltas ? basePosition : flushedPosition);
+        long flushedPosition = flushState.flushedPosition();
+        return new ViewSnapshot(
+                repairCount, flushedPosition, flushState.hasBufferedDeltas() ? basePosition : flushedPosition);
     }
 
-    public ViewCoverage addSpreadHash(long hash) {
+    public ViewCoverage withFlushState(ViewFlushState newState) {
         return new ViewCoverage(
                 basePartitionId,
                 gaps,
@@ -54,12 +59,11 @@ public record ViewCoverage(
                 lastRemovalNumber,
                 repairCount,
                 hasNegativeRows,
-                flushedPosition,
-                hasBufferedDeltas,
-                ImmutableList.<Long>builder().addAll(spreadHashes).add(hash).build());
+                newState,
+                routing);
     }
 
-    public ViewCoverage withBuffer(long newFlushedPosition, boolean hasDeltas) {
+    public ViewCoverage withRouting(ViewRouting newRouting) {
         return new ViewCoverage(
                 basePartitionId,
                 gaps,
@@ -67,14 +71,8 @@ public record ViewCoverage(
                 lastRemovalNumber,
                 repairCount,
                 hasNegativeRows,
-                newFlushedPosition,
-                hasDeltas,
-                spreadHashes);
-    }
-
-    /// Returns the coverage after the buffered deltas of `versions` have been lost.
-    public ViewCoverage discardDeltas(List<TabletVersionRanges> versions) {
-        return withGaps(addGaps(versions).indexGaps(), repairCount + 1);
+                flushState,
+                newRouting);
     }
 
     public boolean hasPendingRemovals() {
@@ -122,9 +120,8 @@ public record ViewCoverage(
                 removalNumber,
                 repairCount,
                 hasNegativeRows,
-                flushedPosition,
-                hasBufferedDeltas,
-                spreadHashes);
+                flushState,
+                routing);
     }
 
     /// Returns the coverage after a repair has subtracted the rows of the removals through `removalNumber`.
@@ -136,9 +133,8 @@ public record ViewCoverage(
                 lastRemovalNumber,
                 repairCount + 1,
                 hasNegativeRows || subtractsRows,
-                flushedPosition,
-                hasBufferedDeltas,
-                spreadHashes);
+                flushState,
+                routing);
     }
 
     private ViewCoverage withGaps(SortedMap<TabletId, TabletVersionRanges> gapsByTablet, long newRepairCount) {
@@ -149,8 +145,7 @@ public record ViewCoverage(
                 lastRemovalNumber,
                 newRepairCount,
                 hasNegativeRows,
-                flushedPosition,
-                hasBufferedDeltas,
-                spreadHashes);
+                flushState,
+                routing);
     }
 }

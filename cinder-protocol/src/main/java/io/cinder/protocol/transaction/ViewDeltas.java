@@ -10,6 +10,6 @@ import java.util.List;
 /// @param partitions the view partitions whose deltas aggregate all of the load's rows in their base partitions
 public record ViewDeltas(List<Partition> partitions) {
     /// @param buckets those that have a delta; a view's filter can leave none
-    /// @param spreadCount how many of the partition's spread hashes the loader has spread
+    /// @param spreadCount how many of the partition's spreads the loader has applied
     public record Partition(PartitionId id, BitSet buckets, int spreadCount) {}
 }

@@ -2,10 +2,8 @@ package io.cinder.protocol.view;
 
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.TabletId;
-import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.coordinator.LinearizableRead;
 import java.time.Duration;
-import java.util.List;
 
 /// Asks which base rows a recent commit with deltas has added, for a replica that must compute its delta again. It
 /// fails with `VERSION_NOT_AVAILABLE` if the leader no longer knows.
@@ -14,6 +12,5 @@ import java.util.List;
 public record DescribeViewCommit(TabletId tabletId, long position, Duration timeout)
         implements LinearizableRead<DescribeViewCommit.Response> {
     /// @param scan describes the scan of those rows, without any removal; it is never run as a repair
-    /// @param spreadHashes those that the loader has spread
-    public record Response(RunViewRepair scan, TransactionId transactionId, List<Long> spreadHashes) {}
+    public record Response(RunViewRepair scan) {}
 }

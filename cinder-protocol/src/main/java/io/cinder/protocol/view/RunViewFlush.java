@@ -5,12 +5,20 @@ import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.rpc.Request;
 import java.time.Duration;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
-/// The leader's request to run and commit a flush. A duplicate is harmless, because only one can commit.
+/// The leader's request to run and commit a flush. A duplicate is harmless, because each tablet commits only one.
+///
+/// @param baseRows describes the scan of the generation's base rows; null if the node flushes its own buffers
 @TypeId(1555)
-public record RunViewFlush(ViewFlush flush, TableDescriptor view, PartitionDescriptor partition, Duration timeout)
+public record RunViewFlush(
+        ViewFlush flush,
+        TableDescriptor view,
+        PartitionDescriptor partition,
+        Duration timeout,
+        @Nullable RunViewRepair baseRows)
         implements Request<RunViewFlush.Response> {
-
-    /// @param isLost no replica of some tablet has its deltas, and nothing was committed
-    public record Response(boolean isLost) {}
+    /// @param lostBuckets those whose deltas the node lacks; it has flushed the others
+    public record Response(BitSet lostBuckets) {}
 }

@@ -2,8 +2,9 @@ package io.cinder.protocol.view;
 
 import io.cinder.core.id.PartitionId;
 import io.cinder.protocol.metadata.ViewSnapshot;
+import java.util.BitSet;
 
-/// Moves the closed generation of a view partition's deltas from the memory of its replicas to its tablets.
+/// Adds the closed generation of a view partition's deltas to some of its tablets.
 ///
 /// @param deltas its positions enclose the generation
-public record ViewFlush(PartitionId partitionId, ViewSnapshot deltas) {}
+public record ViewFlush(PartitionId partitionId, ViewSnapshot deltas, BitSet buckets) {}

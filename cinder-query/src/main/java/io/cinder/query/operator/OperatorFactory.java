@@ -145,6 +145,7 @@ public final class OperatorFactory {
             case PlanNode.Aggregate aggregate
             when MergeAggregateOperator.supportsPlan(aggregate) ->
                 createMerge(aggregate, createAggregateInput(aggregate, inputs), context, consumers);
+            case PlanNode.SelectViewBucket step -> new ViewBucketOperator(step, inputs.apply(step.input()));
             case PlanNode.SelectPartition step ->
                 mapBatches(
                         inputs.apply(step.input()),

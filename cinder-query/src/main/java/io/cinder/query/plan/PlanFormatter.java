@@ -44,6 +44,8 @@ public final class PlanFormatter {
             case PlanNode.UnionAll _ -> "UnionAll";
             case PlanNode.SelectPartition step ->
                 "SelectPartition keys=%s partition=%d/%d".formatted(step.keys(), step.index(), step.count());
+            case PlanNode.SelectViewBucket step ->
+                "SelectViewBucket bucket=%d/%d".formatted(step.bucket(), step.bucketCount());
             case PlanNode.Exchange exchange ->
                 "Exchange tablets=" + exchange.targets().size();
             case PlanNode.Broadcast broadcast -> "Broadcast maxRows=" + broadcast.maxRowCount();

@@ -8,6 +8,7 @@ import io.cinder.core.codec.TypeId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.metadata.RowRemoval;
+import io.cinder.protocol.metadata.ViewSpread;
 import io.cinder.query.routing.ScanTarget;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.planner.ParsedQuery;
@@ -193,6 +194,13 @@ public sealed interface PlanNode {
     @TypeId(1600)
     record SelectPartition(PlanNode input, List<Expression> keys, int index, int count) implements PlanNode {}
 
+    /// The rows whose deltas go to one bucket of a partition of a materialized view.
+    ///
+    /// @param input starts with the view's hash columns, and ends with the transaction
+    @TypeId(1771)
+    record SelectViewBucket(PlanNode input, int hashColumnCount, List<ViewSpread> spreads, int bucket, int bucketCount)
+            implements PlanNode {}
+
     /// A [Gather] within the fragment of a node that merges one partition of an aggregate; see [AggregatePartitions].
     ///
     /// @param isDivisible whether that node should fail before its groups take much of its memory
@@ -221,6 +229,7 @@ public sealed interface PlanNode {
             case TopRows top -> List.of(top.input());
             case Shared shared -> List.of(shared.input());
             case SelectPartition selection -> List.of(selection.input());
+            case SelectViewBucket selection -> List.of(selection.input());
             case Exchange exchange -> List.of(exchange.fragment());
         };
     }
@@ -256,6 +265,9 @@ public sealed interface PlanNode {
             case Shared shared -> new Shared(inputs.getFirst(), shared.sharingId());
             case SelectPartition step ->
                 new SelectPartition(inputs.getFirst(), step.keys(), step.index(), step.count());
+            case SelectViewBucket step ->
+                new SelectViewBucket(
+                        inputs.getFirst(), step.hashColumnCount(), step.spreads(), step.bucket(), step.bucketCount());
             case Exchange step -> new Exchange(inputs.getFirst(), step.targets(), step.isDivisible());
             case TopRows top ->
                 new TopRows(inputs.getFirst(), top.partitionKeys(), top.orderKeys(), top.limit(), top.partial());
@@ -275,6 +287,7 @@ public sealed interface PlanNode {
                     TopGroups _,
                     Shared _,
                     SelectPartition _,
+                    SelectViewBucket _,
                     Exchange _ -> getInputs().getFirst().getTypes();
             case Join join ->
                 ImmutableList.copyOf(

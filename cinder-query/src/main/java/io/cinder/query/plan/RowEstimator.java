@@ -59,6 +59,7 @@ public record RowEstimator(Map<String, TableSnapshot> tables) {
                     PlanNode.CachedTopGroups _,
                     PlanNode.Shared _,
                     PlanNode.SelectPartition _,
+                    PlanNode.SelectViewBucket _,
                     PlanNode.Exchange _,
                     PlanNode.TruncateGroups _,
                     PlanNode.TopRows _ -> estimateStep(node.getInputs().getFirst(), scan);

@@ -16,12 +16,13 @@ import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.metadata.TabletVersionRanges;
+import io.cinder.protocol.metadata.ViewCoverage;
 import io.cinder.protocol.metadata.ViewSnapshot;
+import io.cinder.protocol.metadata.ViewSpread;
 import io.cinder.query.plan.HashKeys;
 import io.cinder.query.plan.PartitionKeys;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.storage.segment.BucketFunction;
-import io.cinder.storage.view.KeySpreading;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -135,19 +136,25 @@ public final class TabletSelector {
     }
 
     /// A tablet without any version can have buffered deltas, which only some of its replicas have.
-    private void addViewPartition(PartitionSnapshot partition, ViewSnapshot view) {
+    ///
+    /// @param oldest the snapshot of a tablet that has not flushed the closed generation
+    private void addViewPartition(PartitionSnapshot partition, ViewSnapshot oldest) {
         int bucketCount = partition.descriptor().bucketCount();
         BitSet buckets = selectBuckets(bucketCount, BucketFunction::scaleHash);
-        for (long hash : requireNonNull(partition.descriptor().viewCoverage()).spreadHashes()) {
-            if (hashes != null && Longs.contains(hashes, hash)) {
-                KeySpreading.streamBuckets(hash, bucketCount).forEach(buckets::set);
+        ViewCoverage coverage = requireNonNull(partition.descriptor().viewCoverage());
+        for (ViewSpread spread : coverage.routing().spreads()) {
+            if (hashes != null && Longs.contains(hashes, spread.hash())) {
+                spread.buckets().forEach(buckets::set);
             }
         }
         for (int bucket = buckets.nextSetBit(0); bucket >= 0; bucket = buckets.nextSetBit(bucket + 1)) {
             long version = partition.tabletVersions()[bucket];
             TabletDescriptor tablet = partition.descriptor().tablets().get(bucket);
+            var view = new ViewSnapshot(
+                    oldest.repairCount(), coverage.flushState().getFlushedPosition(bucket, version), oldest.position());
             if (view.hasBufferedDeltas()) {
-                List<NodeId> nodeIds = tablet.listBufferingNodeIds();
+                List<NodeId> nodeIds =
+                        coverage.routing().getBufferingReplicas(bucket).listReadableNodeIds(tablet);
                 List<NodeId> chosenIds =
                         replicaNumber == null ? nodeIds : List.of(nodeIds.get(replicaNumber % nodeIds.size()));
                 targets.add(new ScanTarget(tableId, tablet.id(), version, chosenIds, /* excludesOwnBucket= */ false)

@@ -1,9 +1,12 @@
 package io.cinder.query.view;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.metadata.MaterializedView;
+import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.query.plan.Aggregation;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.plan.Pushdown;
@@ -110,13 +113,45 @@ record BoundView(MaterializedView view, ViewPlan plan) {
     /// @param scan over `scanColumns`, which include the source columns
     /// @param columnIndexes the columns of the view to compute, ascending
     PlanNode aggregateBaseRows(PlanNode scan, List<Column> scanColumns, List<Integer> columnIndexes) {
-        List<Expression> values = columnIndexes.stream()
+        return aggregateColumns(
+                Pushdown.addProject(scan, listInputs(scanColumns, columnIndexes)),
+                columnIndexes,
+                /* combinesMeasures= */ false);
+    }
+
+    /// Aggregates the base rows whose deltas go to one bucket of `partition`, into all columns of the view.
+    ///
+    /// @param scan a `Gather` over `scanColumns`, whose last is the transaction
+    PlanNode aggregateBucketRows(PlanNode scan, List<Column> scanColumns, PartitionDescriptor partition, int bucket) {
+        List<Integer> columnIndexes =
+                IntStream.range(0, plan.getTypes().size()).boxed().toList();
+        var inputs = (PlanNode.Gather) Pushdown.addProject(
+                scan,
+                Stream.concat(
+                                listInputs(scanColumns, columnIndexes).stream(),
+                                Stream.of(scan.createReferences().getLast()))
+                        .toList());
+        PlanNode selected = inputs.withFragment(new PlanNode.SelectViewBucket(
+                inputs.fragment(),
+                view.schema().hashColumnIds().size(),
+                requireNonNull(partition.viewCoverage()).routing().spreads(),
+                bucket,
+                partition.bucketCount()));
+        return aggregateColumns(
+                Pushdown.addProject(
+                        selected, List.copyOf(selected.createReferences().subList(0, columnIndexes.size()))),
+                columnIndexes,
+                /* combinesMeasures= */ false);
+    }
+
+    /// Returns the keys and the arguments of the measures.
+    private List<Expression> listInputs(List<Column> scanColumns, List<Integer> columnIndexes) {
+        return columnIndexes.stream()
                 .map(index -> index < getKeyCount()
                         ? plan.keys().get(index)
                         : getMeasure(index).argument())
                 .map(value -> unbindColumns(value, scanColumns))
                 .toList();
-        return aggregateColumns(Pushdown.addProject(scan, values), columnIndexes, /* combinesMeasures= */ false);
     }
 
     /// Groups rows of the view on their replicas.

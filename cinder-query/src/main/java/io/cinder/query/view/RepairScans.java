@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Plans the scans of base rows for a [RunViewRepair].
 public final class RepairScans {
@@ -72,7 +73,7 @@ public final class RepairScans {
     public List<PlanNode> listFragments() {
         List<RowRemoval> earlier = new ArrayList<>(request.appliedRemovals());
         if (!request.repair().appliesRemovals()) {
-            return createFragment(earlier, List.of()).stream().toList();
+            return createFragment(earlier, List.of(), null).stream().toList();
         }
         List<PlanNode> fragments = new ArrayList<>();
         for (RowRemoval removal : request.pendingRemovals()) {
@@ -85,16 +86,29 @@ public final class RepairScans {
             createFragment(
                             Stream.concat(Stream.of(otherLoads), earlier.stream())
                                     .toList(),
-                            conditions)
+                            conditions,
+                            null)
                     .ifPresent(fragments::add);
             earlier.add(removal);
         }
         return fragments;
     }
 
+    /// Returns the fragment whose result, over [#listTargets], is what the deltas of the rows have added to
+    /// `bucket`.
+    public Optional<PlanNode> findBucketFragment(int bucket) {
+        return createFragment(List.of(), List.of(), bucket);
+    }
+
     /// Returns empty if the conditions exclude the partition.
-    private Optional<PlanNode> createFragment(List<RowRemoval> removals, List<Expression> removalConditions) {
-        List<Column> columns = request.baseTable().getSchema().columns();
+    ///
+    /// @param bucket null for the rows of all buckets
+    private Optional<PlanNode> createFragment(
+            List<RowRemoval> removals, List<Expression> removalConditions, @Nullable Integer bucket) {
+        List<Column> columns = Stream.concat(
+                        request.baseTable().getSchema().columns().stream(),
+                        Stream.of(PlanNode.TabletScan.TRANSACTION_COLUMN))
+                .toList();
         long key = request.repair().partitionKey();
         var partition = new PartitionSnapshot(request.partition(), new long[0], false, 0);
         var table = new TableSnapshot(
@@ -106,7 +120,9 @@ public final class RepairScans {
                         .toList());
         List<Integer> columnIndexes =
                 IntStream.range(0, view.plan().getTypes().size()).boxed().toList();
-        PlanNode groups = view.aggregateBaseRows(scan, columns, columnIndexes);
+        PlanNode groups = bucket == null || request.partition().bucketCount() == 1
+                ? view.aggregateBaseRows(scan, columns, columnIndexes)
+                : view.aggregateBucketRows(scan, columns, request.partition(), bucket);
         List<Expression> values = groups.createReferences();
         PlanNode rows = Pushdown.addProject(
                 groups,

@@ -42,8 +42,8 @@ import org.jspecify.annotations.Nullable;
 public final class ViewDefiner {
     private static final int MAX_COLUMN_COUNT = 64;
 
-    /// Each bucket costs every load three messages, and spreads the memory of the totals and the work on them.
-    private static final int MAX_DEFAULT_BUCKET_COUNT = 64;
+    /// Each bucket costs every load two messages, and spreads the memory of the totals and the work on them.
+    private static final int MAX_DEFAULT_BUCKET_COUNT = 128;
 
     /// Leaves room for a query's expressions over those of the view.
     private static final int MAX_EXPRESSION_DEPTH = 50;

@@ -1,6 +1,5 @@
 package io.cinder.server.view;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.id.TabletId;
@@ -14,7 +13,6 @@ import io.cinder.query.view.BackgroundScanner;
 import io.cinder.query.view.RepairScans;
 import io.cinder.storage.view.DeltaEncoder;
 import io.cinder.storage.view.DeltaRecovery;
-import io.cinder.storage.view.KeySpreading;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,23 +33,16 @@ public record ViewDeltaScanner(NodeContext node, BackgroundScanner scanner) impl
                     TableSchema schema = scans.describeViewTable().getSchema();
                     int bucket = Lists.transform(request.partition().tablets(), TabletDescriptor::id)
                             .indexOf(tabletId);
-                    var spreading =
-                            new KeySpreading(commit.spreadHashes(), schema.bucketCount(), commit.transactionId());
                     var encoder = new DeltaEncoder();
                     List<ByteBuffer> parts = new ArrayList<>();
                     Function<List<ByteBuffer>, CompletableFuture<Boolean>> addBatches = batches -> submitTask(() -> {
                         for (ByteBuffer batch : batches) {
                             encoder.encodeBatch(schema, BatchCodec.decodeBatch(batch, schema.getColumnTypes()))
-                                    .forEach(delta ->
-                                            spreading.routeDelta(delta.bytes(), delta.bucketIndex(), (part, target) -> {
-                                                if (target == bucket) {
-                                                    parts.add(part);
-                                                }
-                                            }));
+                                    .forEach(delta -> parts.add(delta.bytes()));
                         }
                         return true;
                     });
-                    return submitTask(() -> Iterables.getOnlyElement(scans.listFragments()))
+                    return submitTask(() -> scans.findBucketFragment(bucket).orElseThrow())
                             .thenCompose(
                                     fragment -> scanner.runScan(fragment, scans.listTargets(), timeout, addBatches))
                             .thenApply(_ -> DeltaEncoder.concatenateDeltas(parts));

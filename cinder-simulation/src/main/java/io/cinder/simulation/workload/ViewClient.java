@@ -127,7 +127,7 @@ final class ViewClient {
                     TabletId tabletId = cluster.drawElement(tabletIds);
                     long hash =
                             BucketFunction.computeHash(List.of(DataType.BIGINT), List.of(random.nextLong(GROUP_COUNT)));
-                    return cluster.callLeader(new SpreadViewKey(tabletId, hash))
+                    return cluster.callLeader(new SpreadViewKey(tabletId, hash, 2, Long.MAX_VALUE))
                             .thenCompose(_ -> cluster.callLeader(new CloseViewGeneration(tabletId, Long.MAX_VALUE)));
                 });
     }

@@ -161,7 +161,8 @@ final class TabletBuffer {
                 if (generations.isEmpty() || generations.getLast().start != commit.generationStart()) {
                     generations.add(new Generation(layout, commit.generationStart(), totalsLock, maxGenerationBytes));
                 }
-                hotKeys.recordDelta(deltas.commitDelta(tabletId, commit, generations.getLast()));
+                hotKeys.recordDelta(
+                        deltas.commitDelta(tabletId, commit, generations.getLast()), commit.transactionId());
             } else {
                 break;
             }

@@ -17,7 +17,6 @@ import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.view.CloseViewGeneration;
 import io.cinder.protocol.view.SendViewDeltas;
-import io.cinder.protocol.view.SpreadViewKey;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
@@ -186,8 +185,8 @@ public final class ViewBuffers {
             if (isSlowTick) {
                 buffer.findHole().ifPresent(position -> requestFlush(buffer, position));
                 buffer.hotKeys
-                        .takeHotHashes(scheduler.getNanoTime())
-                        .forEach(hash -> sendCommand(new SpreadViewKey(buffer.tabletId, hash)));
+                        .takeReports(buffer.tabletId, scheduler.getNanoTime())
+                        .forEach(this::sendCommand);
             }
         }
         deltas.expireDeltas(SNAPSHOT_RETENTION);

@@ -7,7 +7,7 @@
 ///
 /// Only two replicas of a tablet buffer its deltas. One that misses a delta gets it from the other, or from the base
 /// rows. If it misses many, as after a restart, it has a *hole*: it refuses the scans that need the generation, and
-/// asks for its flush. If both have a hole, the generation becomes a gap of the view, which a repair fills.
+/// asks for its flush. If both have a hole, the flush of their tablet computes its rows from the base table.
 @NullMarked
 package io.cinder.storage.view;
 

@@ -19,6 +19,8 @@ import io.cinder.core.schema.MergeFunction;
 import io.cinder.core.schema.MergeRule;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.ViewSnapshot;
+import io.cinder.protocol.metadata.ViewSpread;
+import io.cinder.protocol.view.SpreadViewKey;
 import io.cinder.storage.segment.BucketFunction;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -36,6 +38,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,27 +139,31 @@ class GenerationTest {
                 new DeltaEncoder().encodeBatch(SCHEMA, rows).getFirst().bytes();
         var detector = new HotKeyDetector(0);
         for (int second = 1; second <= 2; second++) {
-            for (int count = 0; count < (15 << 20) * second / delta.remaining(); count++) {
-                detector.recordDelta(delta);
+            for (int count = 0; count < (7 << 20) * second / delta.remaining(); count++) {
+                detector.recordDelta(delta, new TransactionId(7));
             }
-            assertThat(detector.takeHotHashes(Duration.ofSeconds(second).toNanos()))
+            assertThat(detector.takeReports(
+                            TABLET_ID, Duration.ofSeconds(second).toNanos()))
+                    .extracting(SpreadViewKey::hash)
                     .isEqualTo(second == 1 ? List.of() : List.of(hotHash));
         }
 
         int homeBucket = BucketFunction.scaleHash(hotHash, 64);
-        SetMultimap<Boolean, Integer> bucketsByIsHot = HashMultimap.create();
-        for (long id = 0; id < 100; id++) {
-            new KeySpreading(List.of(hotHash), 64, new TransactionId(id))
+        List<Integer> buckets = IntStream.range(0, 8)
+                .mapToObj(index -> (homeBucket + index) % 64)
+                .toList();
+        SetMultimap<Boolean, Integer> bucketsByIsSpread = HashMultimap.create();
+        for (long id = 0; id < 200; id++) {
+            boolean isApplied = id >= 100;
+            new KeySpreading(List.of(new ViewSpread(hotHash, 100, buckets)), 64, id)
                     .routeDelta(
                             delta,
                             homeBucket,
-                            (run, bucket) -> bucketsByIsHot.put(SliceMap.readHash(run) == hotHash, bucket));
+                            (run, bucket) ->
+                                    bucketsByIsSpread.put(isApplied && SliceMap.readHash(run) == hotHash, bucket));
         }
-        assertThat(bucketsByIsHot.get(false)).containsExactly(homeBucket);
-        assertThat(bucketsByIsHot.get(true))
-                .hasSize(8)
-                .hasSameElementsAs(
-                        KeySpreading.streamBuckets(hotHash, 64).boxed().toList());
+        assertThat(bucketsByIsSpread.get(false)).containsExactly(homeBucket);
+        assertThat(bucketsByIsSpread.get(true)).hasSameElementsAs(buckets);
     }
 
     @Test
