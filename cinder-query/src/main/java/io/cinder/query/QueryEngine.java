@@ -1,5 +1,6 @@
 package io.cinder.query;
 
+import java.time.Duration;
 import io.cinder.core.id.PartitionId;
 import io.cinder.protocol.metadata.TableSnapshot;
 import java.util.List;
@@ -19,6 +20,9 @@ public interface QueryEngine {
     ///
     /// @param sql any statement
     Optional<StartedQuery> tryStartQuery(String sql, QuerySession session);
+
+    /// Starts a part of a query that another node has planned and authorized for `user`. The caller closes the result.
+    QueryResult executePart(DivisibleResult part, String user, Duration timeout, QueryCancellation cancellation);
 
     /// Returns what `COUNT(*)` gives for each partition of `table`, and omits those that cannot be scanned now.
     ///

@@ -1,5 +1,7 @@
 package io.cinder.query;
 
+import io.cinder.query.memory.MemoryAccount;
+import java.util.Optional;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.id.TableId;
 import java.util.List;
@@ -22,6 +24,13 @@ public interface QueryResult extends AutoCloseable {
     /// Any call can fail with a `CinderException`.
     @Nullable
     ColumnBatch readBatch();
+
+    /// Returns the work that remains if only replicas have to do it, on at least one tablet. It blocks while it reads
+    /// the inputs of joins. Call it before the first read, which is then needed only if this returns nothing.
+    Optional<DivisibleResult> divideResult();
+
+    /// Returns an account within the query's limit, for the reader of its rows.
+    MemoryAccount openMemoryAccount();
 
     @Override
     void close();

@@ -1,5 +1,6 @@
 package io.cinder.query;
 
+import java.time.ZoneOffset;
 import io.cinder.core.schema.ViewDefinition;
 import io.cinder.sql.planner.SessionValues;
 import java.time.Duration;
@@ -28,6 +29,12 @@ public record QuerySession(
         boolean storesResult,
         Set<Integer> exactColumnIndexes,
         @Nullable StatementSnapshot statementSnapshot) {
+
+    /// Returns the session of a plan that another node has made, and whose tables it has checked.
+    public static QuerySession ofAuthorizedPlan(String user, Duration timeout, QueryCancellation cancellation) {
+        return new QuerySession(
+                null, user, ZoneOffset.UTC, null, timeout, (_, _, _) -> {}, SessionValues.NONE, cancellation, false, Set.of(), null);
+    }
 
     public QuerySession withUser(String newUser) {
         return new QuerySession(

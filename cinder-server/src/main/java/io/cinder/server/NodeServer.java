@@ -1,5 +1,7 @@
 package io.cinder.server;
 
+import io.cinder.server.export.ExportExecutor;
+import io.cinder.sql.statement.ExportStatement;
 import io.cinder.core.batch.VectorSupport;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.system.ThreadPriority;
@@ -243,6 +245,10 @@ public final class NodeServer {
         statements.registerFamily(IndexStatement::parseStatement, IgnoredHints::executeStatement);
         statements.registerFamily(NodeStatement::parseStatement, new NodeExecutor());
         statements.registerFamily(UserParser::parseStatement, new UserExecutor(process.authenticator));
+        statements.registerFamily(
+                ExportStatement::parseStatement,
+                process.createOnEventLoop(() -> new ExportExecutor(
+                        node, engine, queries, fileSources, cipher, options.importDirectory, process.registry)));
         statements.registerFamily(InsertParser::parseStatement, inserts);
         statements.registerFamily(
                 CorrectionStatement::parseStatement,

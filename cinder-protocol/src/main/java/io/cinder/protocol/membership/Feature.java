@@ -31,6 +31,8 @@ public enum Feature {
     /// `LabelChoice` in renames, recoveries and restores, `SUCCESSION` records, and `isExplicit` of restored copies.
     EXPLICIT_TABLE_REPLACEMENT(FeatureLevel.LEVEL_4, "REPLACE LABELS or KEEP LABELS"),
 
+    /// The messages of `ExportRequest`.
+    EXPORTS(FeatureLevel.LEVEL_4, "INSERT INTO FILES"),
     /// File loads that write runs: `AddFileSplits`, `SubmitFileLoad.upload`, `FileTask.Attempt`, `AssembleParts`, the
     /// commands and records of such jobs, and the messages with type IDs from 1100 to 1149.
     FILE_LOAD_TASKS(FeatureLevel.LEVEL_4, "This file load"),

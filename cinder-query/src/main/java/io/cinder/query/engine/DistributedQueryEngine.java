@@ -1,5 +1,8 @@
 package io.cinder.query.engine;
 
+import io.cinder.query.DivisibleResult;
+import java.time.Duration;
+import io.cinder.query.QueryCancellation;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -251,6 +254,25 @@ public final class DistributedQueryEngine implements QueryEngine {
     }
 
     @Override
+    public QueryResult executePart(
+            DivisibleResult part, String user, Duration timeout, QueryCancellation cancellation) {
+        QuerySession session = QuerySession.ofAuthorizedPlan(user, timeout, cancellation);
+        QueryDeadline deadline = startDeadline(session);
+        var shape = new QueryHistory.Shape(user, null, part.gather().tableName().hashCode());
+        OverloadControl.Ticket ticket = deadline.runStep(() -> overloadControl.openTicket(shape, deadline));
+        QueryResources resources = openResources(deadline, ticket);
+        return resources.closeOnFailure(() -> {
+            admission.acquirePermit(resources, /* isLong= */ true);
+            recordStart(resources);
+            resources.getMemory().addBytes(QueryAdmission.BASE_QUERY_BYTES);
+            RunningQuery.Plan plan = (execution, context) -> createOperatorFactory(
+                            execution, context, ticket.getOwner(), session, _ -> part.targets(), _ -> {})
+                    .createOperator(part.gather());
+            return new RunningQuery(part.columns(), 0, List.of(plan), List.of(), plan, resources, ticket, arbiter);
+        });
+    }
+
+    @Override
     public Optional<StartedQuery> tryStartQuery(String sql, QuerySession session) {
         if (sql.length() > QueryTemplate.MAX_TEXT_LENGTH) {
             return Optional.empty();
@@ -416,18 +438,12 @@ public final class DistributedQueryEngine implements QueryEngine {
                     .ifPresent(template -> templates.addTemplate(ticket.getShape(), sql, session, template));
         }
 
-        var explainer =
-                new PlanExplainer(gather -> planner.selectTablets(gather).size(), planner.getViews()::listNotes);
-        Function<Supplier<PlanNode>, RunningQuery.Plan> createPlan = getRoot -> (execution, context) -> {
-            OperatorFactory factory = createOperatorFactory(
-                    execution, context, ticket.getOwner(), session, planner::selectTablets, _ -> {});
-            return switch (mode) {
-                case EXECUTE -> factory.createOperator(getRoot.get());
-                case EXPLAIN_ANALYZE ->
-                    explainer.explainExecution(factory.createOperator(getRoot.get()), context.profile());
-                case EXPLAIN -> explainer.explainPlan(getRoot.get());
-            };
-        };
+        Function<Supplier<PlanNode>, RunningQuery.Plan> createPlan = getRoot -> new StatementPlan(
+                getRoot,
+                mode,
+                planner,
+                (execution, context) -> createOperatorFactory(
+                        execution, context, ticket.getOwner(), session, planner::selectTablets, _ -> {}));
         List<RunningQuery.Plan> plans = Lists.newArrayList(createPlan.apply(() -> root));
         if (JoinDistributor.hasBroadcastGroups(root)) {
             plans.add(createPlan.apply(() -> planner.createPlan(/* broadcastsGroups= */ false)));

@@ -1,5 +1,7 @@
 package io.cinder.query.engine;
 
+import io.cinder.query.DivisibleResult;
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -45,6 +47,11 @@ final class RunningQuery implements QueryResult {
 
     interface Plan {
         Operator createRoot(QueryResources execution, ExecutionContext context);
+
+        /// See [QueryResult#divideResult].
+        default Optional<DivisibleResult> divideResult(QueryResources execution, ExecutionContext context) {
+            return Optional.empty();
+        }
     }
 
     private final List<ResultColumn> columns;
@@ -122,6 +129,19 @@ final class RunningQuery implements QueryResult {
         } finally {
             resources.setIdle(true);
         }
+    }
+
+    @Override
+    public Optional<DivisibleResult> divideResult() {
+        try (QueryResources inputs = resources.openChild()) {
+            var context = new ExecutionContext(inputs.getMemory(), this::checkActive);
+            return resources.getDeadline().runStep(() -> plans.element().divideResult(inputs, context));
+        }
+    }
+
+    @Override
+    public MemoryAccount openMemoryAccount() {
+        return resources.getMemory().openChild();
     }
 
     /// Starts the operators, whose creation must not block. After a failure, the first read handles that.

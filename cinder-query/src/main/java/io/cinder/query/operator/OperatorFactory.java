@@ -1,5 +1,6 @@
 package io.cinder.query.operator;
 
+import java.util.Optional;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.DataType;
 import io.cinder.query.memory.MemoryAccount;
@@ -60,6 +61,13 @@ public final class OperatorFactory {
     /// Blocks while it reads the inputs that are broadcast.
     public Operator createOperator(PlanNode node) {
         return createOperator(node, rootContext, null);
+    }
+
+    /// Returns `gather` with the rows of its broadcast inputs, or nothing if one is too large to send. Blocks.
+    public Optional<PlanNode.Gather> resolveGather(PlanNode.Gather gather) {
+        return resolveBroadcasts(gather, rootContext) instanceof PlanNode.Gather resolved
+                ? Optional.of(resolved)
+                : Optional.empty();
     }
 
     private Operator createOperator(PlanNode node, ExecutionContext parent, @Nullable Consumers consumers) {

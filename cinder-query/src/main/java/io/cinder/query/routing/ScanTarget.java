@@ -46,6 +46,12 @@ public record ScanTarget(
                 : new ScanTarget(tableId, tabletId, version, nodeIds, excludesOwnBucket, versionBounds, snapshot);
     }
 
+    /// Returns the target for which only the replica on `nodeId` may answer.
+    public ScanTarget withNode(NodeId nodeId) {
+        return new ScanTarget(
+                tableId, tabletId, version, List.of(nodeId), excludesOwnBucket, versionBounds, viewSnapshot);
+    }
+
     /// Returns the target for only the rows of `versions`, which is not empty.
     public ScanTarget selectVersions(TabletVersionRanges versions) {
         long[] bounds = versions.bounds();

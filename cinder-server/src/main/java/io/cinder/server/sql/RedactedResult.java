@@ -1,5 +1,8 @@
 package io.cinder.server.sql;
 
+import io.cinder.query.DivisibleResult;
+import io.cinder.query.memory.MemoryAccount;
+import java.util.Optional;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -49,6 +52,17 @@ record RedactedResult(QueryResult result) implements QueryResult {
                     : "(message omitted, because it can quote values that a view excludes)";
             throw new CinderException(failure.getCode(), message, failure);
         }
+    }
+
+    /// The errors of other nodes would not be redacted.
+    @Override
+    public Optional<DivisibleResult> divideResult() {
+        return Optional.empty();
+    }
+
+    @Override
+    public MemoryAccount openMemoryAccount() {
+        return result.openMemoryAccount();
     }
 
     @Override

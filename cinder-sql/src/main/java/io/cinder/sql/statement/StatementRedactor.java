@@ -14,7 +14,7 @@ public final class StatementRedactor {
             "CREATE TABLE", "ALTER TABLE", "ALTER SYSTEM", "DROP", "RECOVER", "REVERT", "CANCEL", "GRANT", "REVOKE");
 
     /// The words before a list of properties. In other parentheses, a string before `=` can be a row value.
-    private static final List<String> PROPERTY_INTRODUCERS = List.of("PROPERTIES", "KAFKA", "S3");
+    private static final List<String> PROPERTY_INTRODUCERS = List.of("PROPERTIES", "KAFKA", "S3", "FILES");
 
     private static final List<String> NAME_INTRODUCERS = List.of("USER", "EXISTS", "FOR", "@", "LABEL");
 

@@ -1,0 +1,98 @@
+package io.cinder.server.export;
+
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.load.file.FileSource;
+import io.cinder.load.file.FileUploads;
+import java.util.stream.Gatherers;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.io.UncheckedIOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.cinder.server.export.ExportRequest.UploadedFile;
+
+/// The directory of one export, on the node that runs its statement. Every call blocks.
+///
+/// At each instant it has no file of the export, or all of them, or the marker, which no Parquet reader can open.
+/// Of two exports into one directory, the later one to publish its marker sees the other's files, and fails.
+final class ExportDirectory implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ExportDirectory.class);
+    private static final int MAX_CONCURRENT_REQUEST_COUNT = 32;
+    private static final String MARKER_TEXT =
+            "The export into this directory has not finished. If it has failed, delete the directory and repeat it.\n";
+
+    private final ExportSpec spec;
+    private final FileSource source;
+    private final FileUploads uploads;
+    private final String markerToken;
+    private boolean isComplete;
+
+    /// Fails unless the directory is empty and writable.
+    ExportDirectory(ExportSpec spec, FileSource source) throws IOException {
+        this.spec = spec;
+        this.source = source;
+        uploads = source.getUploads();
+        checkEmpty();
+        markerToken = uploadText(spec.getMarkerUri(), MARKER_TEXT);
+    }
+
+    void publishFiles(List<UploadedFile> files) throws IOException {
+        uploads.publishUpload(spec.getMarkerUri(), markerToken);
+        try {
+            checkEmpty();
+        } catch (CinderException | IOException failure) {
+            source.deleteFile(spec.getMarkerUri());
+            throw failure;
+        }
+        var _ = files.stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUEST_COUNT, this::publishFile))
+                .toList();
+        source.deleteFile(spec.getMarkerUri());
+        String successUri = spec.directoryUri() + "_SUCCESS";
+        uploads.publishUpload(successUri, uploadText(successUri, ""));
+        isComplete = true;
+    }
+
+    /// Discards the uploads of failed parts. After a success, those of other exports can never be published either.
+    @Override
+    public void close() {
+        try {
+            uploads.discardUploads(spec.directoryUri(), name -> isComplete || name.contains(spec.exportId()));
+        } catch (CinderException | IOException failure) {
+            LOG.warn("Cannot discard the unpublished uploads in {}: {}", spec.directoryUri(), failure.toString());
+        }
+    }
+
+    private UploadedFile publishFile(UploadedFile file) {
+        try {
+            uploads.publishUpload(file.uri(), file.token());
+            return file;
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private String uploadText(String uri, String text) throws IOException {
+        try (FileUploads.Upload upload = uploads.startUpload(uri)) {
+            upload.write(UTF_8.encode(text));
+            return upload.finish();
+        }
+    }
+
+    private void checkEmpty() throws IOException {
+        source.visitFiles(spec.directoryUri() + "**", file -> {
+            // Consoles create an empty object for a directory.
+            if (file.uri().endsWith("/")
+                    || uploads.isUploadFile(file.uri())
+                    || file.uri().contains(spec.exportId())) {
+                return true;
+            }
+            throw new CinderException(
+                    ErrorCode.ALREADY_EXISTS,
+                    "An export needs an empty directory, but '%s' exists; choose another path, or delete its files"
+                            .formatted(file.uri()));
+        });
+    }
+}

@@ -1,0 +1,204 @@
+package io.cinder.server.export;
+
+import io.cinder.protocol.transport.Address;
+import io.cinder.core.error.CinderException;
+import java.util.concurrent.CompletableFuture;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.cinder.query.DivisibleResult;
+import io.cinder.core.error.ErrorCode;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import io.cinder.sql.statement.ExportStatement;
+import io.cinder.protocol.membership.Feature;
+import io.cinder.load.file.FileSource;
+import io.cinder.protocol.user.Grant;
+import java.io.IOException;
+import java.util.List;
+import com.google.common.collect.Lists;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.core.id.NodeId;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.cinder.format.parquet.ParquetWriter;
+import java.nio.file.Path;
+import io.cinder.protocol.user.Privilege;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.cinder.server.security.PropertyCipher;
+import io.cinder.query.QueryCancellation;
+import io.cinder.query.QueryEngine;
+import io.cinder.server.sql.QueryExecutor;
+import io.cinder.query.QueryResult;
+import io.cinder.query.ResultColumn;
+import io.cinder.core.runtime.Scheduler;
+import java.util.Set;
+import io.cinder.protocol.fileload.SourceScope;
+import io.cinder.server.sql.StatementContext;
+import io.cinder.server.sql.StatementExecutor;
+import io.cinder.server.sql.StatementResult;
+import io.cinder.core.runtime.system.ThreadPriority;
+import java.util.UUID;
+import java.io.UncheckedIOException;
+import io.cinder.protocol.user.UserAccount;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.server.export.ExportRequest.StartPart;
+import io.cinder.server.export.ExportRequest.UploadedFile;
+
+/// Runs `INSERT INTO FILES`, and the parts that the exports of other nodes assign to this one. Create it on the event
+/// loop.
+public final class ExportExecutor implements StatementExecutor<ExportStatement> {
+    private final NodeContext node;
+    private final QueryEngine engine;
+    private final FileSource.Factory sources;
+    private final PropertyCipher cipher;
+    private final @Nullable Path importDirectory;
+    private final QueryExecutor queries;
+    private final int writerCount;
+    private final ExecutorService writers;
+    private final Counter writtenBytes;
+
+    /// @param sources takes properties that `cipher` has encrypted
+    public ExportExecutor(
+            NodeContext node,
+            QueryEngine engine,
+            QueryExecutor queries,
+            FileSource.Factory sources,
+            PropertyCipher cipher,
+            @Nullable Path importDirectory,
+            PrometheusRegistry registry) {
+        this.node = node;
+        this.engine = engine;
+        this.queries = queries;
+        this.sources = sources;
+        this.cipher = cipher;
+        this.importDirectory = importDirectory;
+        writerCount = Math.ceilDiv(node.environment().workers().getParallelism(WorkClass.QUERY), 2);
+        // A writer blocks for the store, so it must not occupy a worker.
+        writers = Executors.newFixedThreadPool(
+                writerCount, Thread.ofPlatform().name("export-", 0).daemon().factory());
+        writtenBytes = Counter.builder()
+                .name("cinder_export_bytes_total")
+                .help("Bytes of Parquet files that this node has written for exports")
+                .withoutExemplars()
+                .register(registry);
+        new PartService(
+                node.environment().scheduler(),
+                node.rpc(),
+                (part, cancellation) -> CompletableFuture.supplyAsync(() -> writePart(part, cancellation), writers));
+    }
+
+    @Override
+    public StatementResult executeStatement(ExportStatement statement, StatementContext context) {
+        Feature.EXPORTS.checkEnabled(context.readCatalog().featureLevel());
+        ExportProperties properties = ExportProperties.parse(statement.properties());
+        var spec = new ExportSpec(
+                UUID.randomUUID().toString(),
+                properties.directoryUri(),
+                cipher.encryptValues(properties.sourceProperties(), _ -> true),
+                authorizePath(properties, context),
+                properties.codec(),
+                properties.targetFileBytes());
+        context.beginAudit();
+        QueryResult result = queries.openResult(statement.query(), context, /* storesResult= */ false, Set.of());
+        ParquetWriter.checkColumnNames(Lists.transform(result.getColumns(), ResultColumn::name));
+        try (FileSource source = openSource(spec);
+                var directory = new ExportDirectory(spec, source)) {
+            var writer = new PartWriter(spec, source.getUploads(), 0, result.getColumns());
+            Optional<DivisibleResult> divisible = properties.isSingleFile() ? Optional.empty() : result.divideResult();
+            List<UploadedFile> files = divisible.isPresent()
+                    ? writeOnReplicas(spec, divisible.get(), context)
+                    : countBytes(writer.writeRows(result));
+            files = files.isEmpty() ? List.of(writer.writeEmptyFile()) : files;
+            context.checkNotCancelled();
+            directory.publishFiles(files);
+            return new StatementResult.Done(
+                    files.stream().mapToLong(UploadedFile::rowCount).sum(),
+                    "fileCount=%d sizeBytes=%d snapshot=%d".formatted(files.size(), sumBytes(files), result.getSnapshotIndex()));
+        } catch (IOException | UncheckedIOException failure) {
+            throw createWriteError(spec, failure);
+        }
+    }
+
+    /// A user may write where it may load from.
+    private SourceScope authorizePath(ExportProperties properties, StatementContext context) {
+        UserAccount account = context.getAccount();
+        if (importDirectory == null || account.isClusterAdministrator() || !properties.sourceProperties().isEmpty()) {
+            account.checkClusterAdministrator();
+            return SourceScope.CLUSTER;
+        }
+        Path path = importDirectory
+                .toAbsolutePath()
+                .normalize()
+                .relativize(Path.of(properties.directoryUri().substring("file://".length())).normalize());
+        String databaseName = path.getName(0).toString();
+        String tableName = path.getNameCount() > 1 ? path.getName(1).toString() : Grant.ALL;
+        if (databaseName.isEmpty()
+                || databaseName.equals("..")
+                || !account.hasPrivilege(Privilege.LOAD, databaseName, tableName)) {
+            throw new CinderException(
+                    ErrorCode.ACCESS_DENIED,
+                    "Access denied: user '%s' may export only to the directory DATABASE/TABLE under the import directory, with LOAD on that table or database"
+                            .formatted(account.name()));
+        }
+        return SourceScope.of(account, databaseName, tableName);
+    }
+
+    private List<UploadedFile> writeOnReplicas(ExportSpec spec, DivisibleResult rows, StatementContext context) {
+        Scheduler scheduler = node.environment().scheduler();
+        var nodes = new PartDispatcher.Nodes() {
+            @Override
+            public Optional<Address> findAddress(NodeId nodeId) {
+                return node.metadata().findCachedNode(nodeId).map(NodeDescriptor::address);
+            }
+
+            @Override
+            public boolean isHealthy(NodeId nodeId) {
+                return node.peerHealth().isHealthy(nodeId);
+            }
+        };
+        var whole = new StartPart(spec, 0, rows, context.getAccount().name(), context.getRemainingTime());
+        var dispatcher = new PartDispatcher(scheduler, node.rpc(), nodes, whole, writerCount);
+        try {
+            return context.callOnEventLoop(dispatcher::start);
+        } catch (CinderException failure) {
+            scheduler.execute(() -> dispatcher.failExport(failure));
+            throw failure;
+        }
+    }
+
+    private List<UploadedFile> writePart(StartPart part, QueryCancellation cancellation) {
+        ThreadPriority.lowerForQueries();
+        ExportSpec spec = part.spec();
+        try (FileSource source = openSource(spec);
+                QueryResult result = engine.executePart(part.rows(), part.user(), part.timeout(), cancellation)) {
+            if (!source.getUploads().isUploadReachable(spec.getMarkerUri())) {
+                throw new CinderException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "The nodes do not share the directory '%s'; mount it on all of them, or set single=true"
+                                .formatted(spec.directoryUri()));
+            }
+            return countBytes(
+                    new PartWriter(spec, source.getUploads(), part.partIndex(), result.getColumns()).writeRows(result));
+        } catch (IOException failure) {
+            throw createWriteError(spec, failure);
+        }
+    }
+
+    private FileSource openSource(ExportSpec spec) {
+        return sources.openSource(spec.sourceProperties()).restrictToScope(spec.scope());
+    }
+
+    private List<UploadedFile> countBytes(List<UploadedFile> files) {
+        writtenBytes.inc(sumBytes(files));
+        return files;
+    }
+
+    private static long sumBytes(List<UploadedFile> files) {
+        return files.stream().mapToLong(UploadedFile::sizeBytes).sum();
+    }
+
+    private static CinderException createWriteError(ExportSpec spec, Exception failure) {
+        return new CinderException(
+                ErrorCode.SOURCE_UNAVAILABLE, "Cannot write to '%s': %s".formatted(spec.directoryUri(), failure), failure);
+    }
+}
