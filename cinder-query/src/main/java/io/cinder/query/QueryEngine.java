@@ -1,8 +1,8 @@
 package io.cinder.query;
 
-import java.time.Duration;
 import io.cinder.core.id.PartitionId;
 import io.cinder.protocol.metadata.TableSnapshot;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package io.cinder.query;
 
-import io.cinder.query.memory.MemoryAccount;
-import java.util.Optional;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.id.TableId;
+import io.cinder.query.memory.MemoryAccount;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /// The rows of a running query. One thread at a time.

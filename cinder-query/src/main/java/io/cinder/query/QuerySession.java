@@ -1,10 +1,10 @@
 package io.cinder.query;
 
-import java.time.ZoneOffset;
 import io.cinder.core.schema.ViewDefinition;
 import io.cinder.sql.planner.SessionValues;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,17 @@ public record QuerySession(
     /// Returns the session of a plan that another node has made, and whose tables it has checked.
     public static QuerySession ofAuthorizedPlan(String user, Duration timeout, QueryCancellation cancellation) {
         return new QuerySession(
-                null, user, ZoneOffset.UTC, null, timeout, (_, _, _) -> {}, SessionValues.NONE, cancellation, false, Set.of(), null);
+                null,
+                user,
+                ZoneOffset.UTC,
+                null,
+                timeout,
+                (_, _, _) -> {},
+                SessionValues.NONE,
+                cancellation,
+                false,
+                Set.of(),
+                null);
     }
 
     public QuerySession withUser(String newUser) {

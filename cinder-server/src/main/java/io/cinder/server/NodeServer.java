@@ -1,7 +1,5 @@
 package io.cinder.server;
 
-import io.cinder.server.export.ExportExecutor;
-import io.cinder.sql.statement.ExportStatement;
 import io.cinder.core.batch.VectorSupport;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.system.ThreadPriority;
@@ -30,6 +28,7 @@ import io.cinder.server.config.NodeOptions;
 import io.cinder.server.console.ConsoleRoutes;
 import io.cinder.server.console.PushStatistics;
 import io.cinder.server.correction.CorrectionExecutor;
+import io.cinder.server.export.ExportExecutor;
 import io.cinder.server.fileload.FileLoadExecutor;
 import io.cinder.server.history.AuditTable;
 import io.cinder.server.history.LoadHistory;
@@ -72,6 +71,7 @@ import io.cinder.sql.statement.CoordinatorStatement;
 import io.cinder.sql.statement.CorrectionStatement;
 import io.cinder.sql.statement.CreateTableAsStatement;
 import io.cinder.sql.statement.DdlParser;
+import io.cinder.sql.statement.ExportStatement;
 import io.cinder.sql.statement.FileLoadParser;
 import io.cinder.sql.statement.IndexStatement;
 import io.cinder.sql.statement.InsertParser;

@@ -5,51 +5,71 @@ import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
 import io.cinder.tools.support.Waits;
 import java.time.Duration;
+import java.time.format.DateTimeFormatter;
 import java.util.concurrent.ThreadLocalRandom;
 
 /// Sends queries with random parameters to random nodes, and records their answers. Thread-safe.
-record DashboardClient(ClientContext context) {
+record DashboardClient(ClientContext context, LiveDays days) {
     /// A full scan takes long, and the last ones may have to wait for repairs.
     private static final Duration FULL_SCAN_TIMEOUT = Duration.ofMinutes(2);
 
     void sendQuery(QueryKind kind, long scheduledNanos) {
         SalesQuery query = SalesQuery.drawQuery(kind, context.recentReceiptId().get(), ThreadLocalRandom.current());
-        RawRequest request = createRequest(query, context.requestTimeout());
-        long minSnapshot = context.newestSnapshot().get();
-        recordQuery(query, scheduledNanos, minSnapshot, sendRequest(request, context.requestTimeout()));
+        var _ = runQuery(query, days.getLiveIndex(), scheduledNanos, context.requestTimeout());
     }
 
     /// Runs one full scan after another, each at most once a second.
     void repeatFullScans(long startNanos, long endNanos) {
         for (long nextNanos = startNanos; nextNanos - endNanos < 0; ) {
             Waits.sleepUntil(nextNanos);
-            long minSnapshot = context.newestSnapshot().get();
-            RawResponse response =
-                    sendRequest(createRequest(SalesQuery.FULL_SCAN, FULL_SCAN_TIMEOUT), FULL_SCAN_TIMEOUT);
-            recordQuery(SalesQuery.FULL_SCAN, nextNanos, minSnapshot, response);
+            var _ = runQuery(SalesQuery.FULL_SCAN, days.getLiveIndex(), nextNanos, FULL_SCAN_TIMEOUT);
             nextNanos = Math.max(
                     System.nanoTime(), nextNanos + Duration.ofSeconds(1).toNanos());
         }
     }
 
+    /// Records the totals of an ended day, and then drops its partition.
+    void retireDay(int dayIndex) {
+        Waits.waitUntil(
+                "a scan of dayIndex=" + dayIndex + " has succeeded",
+                FULL_SCAN_TIMEOUT,
+                () -> runQuery(SalesQuery.FULL_SCAN, dayIndex, System.nanoTime(), FULL_SCAN_TIMEOUT)
+                        .hasSucceeded());
+        String partitionName = "p" + context.getDay().plusDays(dayIndex).format(DateTimeFormatter.BASIC_ISO_DATE);
+        context.database()
+                .getClient()
+                .executeQuery(
+                        context.database().getName(),
+                        "ALTER TABLE %s DROP PARTITION IF EXISTS %s FORCE".formatted(SalesQuery.TABLE, partitionName));
+    }
+
     void scanAllReplicas() {
+        int dayIndex = days.getLiveIndex();
         for (int replicaNumber = 0; replicaNumber < context.database().getReplicaCount(); replicaNumber++) {
             long startNanos = System.nanoTime();
             long minSnapshot = context.newestSnapshot().get();
-            RawRequest request =
-                    createRequest(SalesQuery.FULL_SCAN, FULL_SCAN_TIMEOUT).withReplica(replicaNumber);
+            RawRequest request = createRequest(SalesQuery.FULL_SCAN, dayIndex, FULL_SCAN_TIMEOUT)
+                    .withReplica(replicaNumber);
             RawResponse response = sendRequest(request, FULL_SCAN_TIMEOUT);
             recordQuery(
                     SalesQuery.FULL_SCAN,
+                    dayIndex,
                     startNanos,
                     minSnapshot,
                     response.requireSuccess("The scan of replica " + replicaNumber));
         }
     }
 
-    private RawRequest createRequest(SalesQuery query, Duration timeout) {
+    private RawResponse runQuery(SalesQuery query, int dayIndex, long scheduledNanos, Duration timeout) {
+        long minSnapshot = context.newestSnapshot().get();
+        RawResponse response = sendRequest(createRequest(query, dayIndex, timeout), timeout);
+        recordQuery(query, dayIndex, scheduledNanos, minSnapshot, response);
+        return response;
+    }
+
+    private RawRequest createRequest(SalesQuery query, int dayIndex, Duration timeout) {
         String parameters = context.database().getName() + "&timeout=" + Math.max(1, timeout.toSeconds());
-        return RawRequest.ofSql(parameters, query.formatSql(context.getDay()));
+        return RawRequest.ofSql(parameters, query.formatSql(context.getDay().plusDays(dayIndex)));
     }
 
     /// A query whose connection fails goes to the next node, as through a load balancer. No other is repeated.
@@ -61,7 +81,8 @@ record DashboardClient(ClientContext context) {
                 : response;
     }
 
-    private void recordQuery(SalesQuery query, long scheduledNanos, long minSnapshot, RawResponse response) {
+    private void recordQuery(
+            SalesQuery query, int dayIndex, long scheduledNanos, long minSnapshot, RawResponse response) {
         JsonNode answer = response.parseJson();
         long snapshot = answer.path("snapshot").asLong();
         context.newestSnapshot().accumulateAndGet(snapshot, Math::max);
@@ -73,6 +94,7 @@ record DashboardClient(ClientContext context) {
         RunLog log = context.log();
         log.appendEvent(RunEvent.Query.of(
                 query,
+                dayIndex,
                 log.toMicros(scheduledNanos),
                 log.toMicros(response.endNanos()),
                 getOutcome(response),

@@ -79,6 +79,13 @@ public final class DriveCommand extends BaseCommand {
             description = "The live day. Files have the day before it. Default: ${DEFAULT-VALUE}.")
     LocalDate day = LocalDate.of(2027, 1, 8);
 
+    @Option(
+            names = "--day-length",
+            paramLabel = "DURATION",
+            description = "Start the next day this often. Client 0 then scans the ended day, and drops it with FORCE.")
+    @Nullable
+    Duration dayLength;
+
     @Option(names = "--buckets", paramLabel = "N", description = "Default: one for each node.")
     @Nullable
     Integer bucketCount;
@@ -171,6 +178,9 @@ public final class DriveCommand extends BaseCommand {
         checkUsage(
                 batchBytes > 0 && batchBytes <= 1_000_000_000 && sizeSpread >= 1,
                 "Expected a --batch-size of up to 1GB, and a --size-spread of at least 1");
+        checkUsage(
+                dayLength == null || dayLength.compareTo(requestTimeout.multipliedBy(2)) > 0,
+                "--day-length must exceed twice the --timeout");
         checkUsage(kafkaBrokers != null || !hasEvents(), "A phase with events needs --kafka");
     }
 
@@ -179,8 +189,9 @@ public final class DriveCommand extends BaseCommand {
     }
 
     private void runPhases(ClientContext context, SalesTable.Shape shape) {
-        var gateway = new GatewayClient(context);
-        var dashboard = new DashboardClient(context);
+        var days = new LiveDays();
+        var gateway = new GatewayClient(context, days);
+        var dashboard = new DashboardClient(context, days);
         NightlyLoad nightlyLoad = clientIndex == 0 && phases.stream().anyMatch(phase -> phase.fileCount() > 0)
                 ? new NightlyLoad(context, fileOptions, fileUrl)
                 : null;
@@ -193,6 +204,7 @@ public final class DriveCommand extends BaseCommand {
                 var queries = new TaskGroup();
                 var schedules = new TaskGroup(Thread.ofPlatform().factory())) {
             long startNanos = context.log().toNanoTime(getStartTime());
+            long runStartNanos = startNanos;
             for (Phase phase : phases) {
                 var schedule =
                         new Schedule(startNanos, startNanos + phase.duration().toNanos());
@@ -231,6 +243,13 @@ public final class DriveCommand extends BaseCommand {
                     });
                 }
                 startNanos = schedule.endNanos;
+            }
+            if (dayLength != null) {
+                days.advanceDays(runStartNanos, startNanos, dayLength, requestTimeout.multipliedBy(2), dayIndex -> {
+                    if (clientIndex == 0) {
+                        queries.startTask(() -> dashboard.retireDay(dayIndex));
+                    }
+                });
             }
             Waits.sleepUntil(startNanos);
         }

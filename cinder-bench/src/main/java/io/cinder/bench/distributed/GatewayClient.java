@@ -12,6 +12,8 @@ import io.cinder.tools.support.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,13 +28,15 @@ final class GatewayClient {
     private static final int MAX_IN_FLIGHT_COUNT = 4_000;
 
     private final ClientContext context;
-    private final SalesGenerator generator;
+    private final LiveDays days;
+    private final Map<Integer, SalesGenerator> generatorsByDay = new ConcurrentHashMap<>();
     private final AtomicLong batchCount = new AtomicLong();
     private final Semaphore permits;
 
-    GatewayClient(ClientContext context) {
+    GatewayClient(ClientContext context, LiveDays days) {
         this.context = context;
-        generator = context.start().createGenerator();
+        this.days = days;
+        var _ = getGenerator(0);
         // By default, the JVM allows as much native memory as heap.
         long maxBodyBytes = Runtime.getRuntime().maxMemory() * 3 / 4;
         permits = new Semaphore(Math.clamp(maxBodyBytes / context.start().batchBytes(), 1, MAX_IN_FLIGHT_COUNT));
@@ -47,14 +51,19 @@ final class GatewayClient {
         permits.acquireUninterruptibly();
         tasks.startTask(() -> {
             try {
-                pushBatch(generator.generateBatch(batchCount.getAndIncrement()), scheduledNanos);
+                int dayIndex = days.getLiveIndex();
+                pushBatch(getGenerator(dayIndex).generateBatch(batchCount.getAndIncrement()), dayIndex, scheduledNanos);
             } finally {
                 permits.release();
             }
         });
     }
 
-    private void pushBatch(SalesBatch batch, long scheduledNanos) {
+    private SalesGenerator getGenerator(int dayIndex) {
+        return generatorsByDay.computeIfAbsent(dayIndex, context.start()::createGenerator);
+    }
+
+    private void pushBatch(SalesBatch batch, int dayIndex, long scheduledNanos) {
         String label = context.createName("push") + "_" + batch.getIndex();
         try (CheckedPush push = context.database().preparePush(SalesQuery.TABLE, label, batch)) {
             Waits.sleepUntil(scheduledNanos);
@@ -66,7 +75,7 @@ final class GatewayClient {
                         nodeIndex, 1, () -> lastByteNanos.set(System.nanoTime()), context.requestTimeout());
                 if (!response.allowsRetry() || errorCodes.size() == MAX_ATTEMPT_COUNT) {
                     response.requireSuccess("The push with label=" + label);
-                    recordPush(batch, nodeIndex, scheduledNanos, lastByteNanos.get(), response, errorCodes);
+                    recordPush(batch, dayIndex, nodeIndex, scheduledNanos, lastByteNanos.get(), response, errorCodes);
                     break;
                 }
                 errorCodes.add(ClientContext.getErrorCode(response, "/ErrorCode"));
@@ -80,6 +89,7 @@ final class GatewayClient {
 
     private void recordPush(
             SalesBatch batch,
+            int dayIndex,
             int nodeIndex,
             long scheduledNanos,
             long lastByteNanos,
@@ -88,7 +98,7 @@ final class GatewayClient {
         JsonNode answer = response.parseJson();
         long commitIndex = answer.required("CommitIndex").asLong();
         context.newestSnapshot().accumulateAndGet(commitIndex, Math::max);
-        ReceiptCursor receipts = generator.openCursor(batch.getIndex());
+        ReceiptCursor receipts = getGenerator(dayIndex).openCursor(batch.getIndex());
         receipts.advanceReceipt();
         context.recentReceiptId().set(receipts.getReceiptId());
         RunLog log = context.log();
@@ -96,6 +106,7 @@ final class GatewayClient {
                 log.toMicros(scheduledNanos),
                 log.toMicros(lastByteNanos),
                 log.toMicros(response.endNanos()),
+                dayIndex,
                 batch.getIndex(),
                 batch.getTotal().rowCount(),
                 batch.getBody().remaining(),

@@ -3,6 +3,8 @@ package io.cinder.bench.distributed;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.cinder.bench.workload.SalesGenerator;
 import io.cinder.tools.support.BaseCommand;
 import io.cinder.tools.support.JsonText;
@@ -10,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,27 +94,30 @@ public final class ReportCommand extends BaseCommand {
         });
         logs.forEach(log -> selectEvents(log.events(), RunEvent.Failure.class)
                 .forEach(failure -> errors.add(failure.description())));
-        logs.stream()
-                .collect(groupingBy(log -> log.start().epochDay()))
-                .values()
-                .forEach(dayLogs -> errors.addAll(checkAnswers(dayLogs)));
+        errors.addAll(checkAnswers(logs));
         return errors;
     }
 
-    private static List<String> checkAnswers(List<ClientLog> dayLogs) {
-        List<SnapshotChecker.Batch> batches = new ArrayList<>();
-        List<RunEvent.Query> answers = new ArrayList<>();
-        for (ClientLog log : dayLogs) {
-            SalesGenerator generator = log.start().createGenerator();
+    private static List<String> checkAnswers(List<ClientLog> logs) {
+        ListMultimap<Long, SnapshotChecker.Batch> batchesByDay = ArrayListMultimap.create();
+        ListMultimap<Long, RunEvent.Query> answersByDay = ArrayListMultimap.create();
+        for (ClientLog log : logs) {
+            Map<Integer, SalesGenerator> generators = new HashMap<>();
             for (RunEvent event : log.events()) {
                 if (event instanceof RunEvent.Push push) {
-                    batches.add(new SnapshotChecker.Batch(
-                            generator, push.batchIndex(), push.rowCount(), push.commitIndex()));
+                    SalesGenerator generator =
+                            generators.computeIfAbsent(push.dayIndex(), log.start()::createGenerator);
+                    batchesByDay.put(
+                            log.start().epochDay() + push.dayIndex(),
+                            new SnapshotChecker.Batch(
+                                    generator, push.batchIndex(), push.rowCount(), push.commitIndex()));
                 } else if (event instanceof RunEvent.Query query && query.hasAnswer()) {
-                    answers.add(query);
+                    answersByDay.put(log.start().epochDay() + query.dayIndex(), query);
                 }
             }
         }
-        return SnapshotChecker.findErrors(batches, answers);
+        return answersByDay.keySet().stream()
+                .flatMap(day -> SnapshotChecker.findErrors(batchesByDay.get(day), answersByDay.get(day)).stream())
+                .toList();
     }
 }

@@ -27,8 +27,8 @@ sealed interface RunEvent {
     /// @param runName the same for all clients of one schedule
     record Start(String runName, int clientCount, long seed, int batchBytes, double sizeSpread, long epochDay)
             implements RunEvent {
-        SalesGenerator createGenerator() {
-            return SalesGenerator.createForDay(seed, batchBytes, sizeSpread, LocalDate.ofEpochDay(epochDay));
+        SalesGenerator createGenerator(int dayIndex) {
+            return SalesGenerator.createForDay(seed, batchBytes, sizeSpread, LocalDate.ofEpochDay(epochDay + dayIndex));
         }
     }
 
@@ -50,6 +50,7 @@ sealed interface RunEvent {
             long scheduledMicros,
             long lastByteMicros,
             long endMicros,
+            int dayIndex,
             long batchIndex,
             long rowCount,
             int bodyBytes,
@@ -65,6 +66,7 @@ sealed interface RunEvent {
     /// @param rows see [SalesQuery#encodeRows]; empty if there is a `ranking`
     record Query(
             SalesQuery query,
+            int dayIndex,
             long scheduledMicros,
             long endMicros,
             String outcome,
@@ -75,17 +77,23 @@ sealed interface RunEvent {
         static final String ANSWERED = "ANSWERED";
 
         static Query of(
-                SalesQuery query, long scheduledMicros, long endMicros, String outcome, long snapshot, long[] rows) {
-            return query.kind() == QueryKind.TOP_PRODUCTS
-                    ? new Query(
-                            query,
-                            scheduledMicros,
-                            endMicros,
-                            outcome,
-                            snapshot,
-                            new long[0],
-                            Ranking.summarizeRows(rows))
-                    : new Query(query, scheduledMicros, endMicros, outcome, snapshot, rows, null);
+                SalesQuery query,
+                int dayIndex,
+                long scheduledMicros,
+                long endMicros,
+                String outcome,
+                long snapshot,
+                long[] rows) {
+            boolean isRanking = query.kind() == QueryKind.TOP_PRODUCTS;
+            return new Query(
+                    query,
+                    dayIndex,
+                    scheduledMicros,
+                    endMicros,
+                    outcome,
+                    snapshot,
+                    isRanking ? new long[0] : rows,
+                    isRanking ? Ranking.summarizeRows(rows) : null);
         }
 
         boolean hasAnswer() {

@@ -102,7 +102,7 @@ class SnapshotCheckerTest {
 
     private List<String> findErrors(SalesQuery query, long snapshot, long[] answer) {
         return SnapshotChecker.findErrors(
-                batches, List.of(RunEvent.Query.of(query, 0, 0, RunEvent.Query.ANSWERED, snapshot, answer)));
+                batches, List.of(RunEvent.Query.of(query, 0, 0, 0, RunEvent.Query.ANSWERED, snapshot, answer)));
     }
 
     private static long[] computeAnswer(SalesQuery query, List<String[]> rows) {

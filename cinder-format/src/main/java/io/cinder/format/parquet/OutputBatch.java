@@ -1,19 +1,19 @@
 package io.cinder.format.parquet;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
+import dev.hardwood.Validity;
+import dev.hardwood.writer.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
-import io.cinder.core.schema.DataType;
 import io.cinder.core.batch.Int128Vector;
-import java.util.stream.IntStream;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
+import io.cinder.core.json.JsonText;
+import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TypeKind;
 import io.cinder.core.schema.Values;
-import dev.hardwood.Validity;
-import dev.hardwood.writer.ColumnBatch;
-import io.cinder.core.json.JsonText;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /// Passes the vectors of one batch to the library, in the order of the leaves of an [OutputSchema]. The library takes
 /// the length of each array as its number of values.
@@ -96,7 +96,11 @@ final class OutputBatch {
         } else {
             target.list(path, offsets, nulls);
         }
-        addNestedValues(prefix + type.fields().getLast().name(), type.getElementType(), text, values.build().toArray());
+        addNestedValues(
+                prefix + type.fields().getLast().name(),
+                type.getElementType(),
+                text,
+                values.build().toArray());
     }
 
     private static ColumnVector decodeLeaf(DataType type, byte[] text, int[] starts) {
@@ -105,7 +109,9 @@ final class OutputBatch {
             int start = starts[index];
             leaf.setObject(
                     index,
-                    start == NULL_START ? null : JsonText.decodeValue(type, text, start, JsonText.skipValue(text, start)));
+                    start == NULL_START
+                            ? null
+                            : JsonText.decodeValue(type, text, start, JsonText.skipValue(text, start)));
         }
         return leaf;
     }

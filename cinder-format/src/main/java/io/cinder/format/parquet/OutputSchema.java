@@ -1,15 +1,15 @@
 package io.cinder.format.parquet;
 
-import java.util.ArrayList;
-import io.cinder.core.schema.DataType;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.cinder.core.schema.TypeKind;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.schema.FileSchema;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// The Parquet form of each type in the files that Cinder writes.
 final class OutputSchema {
@@ -54,8 +54,8 @@ final class OutputSchema {
         if (children.isEmpty()) {
             PhysicalType physical = getPhysicalType(type);
             Integer length = physical == PhysicalType.FIXED_LEN_BYTE_ARRAY ? WIDE_DECIMAL_BYTES : null;
-            elements.add(
-                    new SchemaElement(field.name(), physical, length, repetition, null, null, null, null, null, logical));
+            elements.add(new SchemaElement(
+                    field.name(), physical, length, repetition, null, null, null, null, null, logical));
             return;
         }
         if (type.kind() == TypeKind.STRUCT) {

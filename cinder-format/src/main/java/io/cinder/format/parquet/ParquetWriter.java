@@ -1,25 +1,23 @@
 package io.cinder.format.parquet;
 
-import java.util.function.LongConsumer;
-import io.cinder.core.schema.TypeKind;
-import dev.hardwood.writer.ColumnEncoding;
-import io.cinder.core.schema.DataType;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.schema.Column;
-import io.cinder.core.batch.ColumnBatch;
-import io.cinder.core.error.ErrorCode;
-import java.io.IOException;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import dev.hardwood.AbstractOutputFile;
 import dev.hardwood.HardwoodContext;
-import dev.hardwood.schema.FileSchema;
+import dev.hardwood.writer.ColumnEncoding;
 import dev.hardwood.writer.Compression;
 import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TypeKind;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
 
 /// Writes column batches as one Parquet file, on the calling thread. An abandoned writer holds only heap memory.
 public final class ParquetWriter {
@@ -65,7 +63,8 @@ public final class ParquetWriter {
                         });
         // These are mostly distinct, so the trial of a dictionary would take an eighth of the time, and lose.
         columns.stream()
-                .filter(column -> column.type().kind() == TypeKind.BIGINT || column.type().kind() == TypeKind.DATETIME)
+                .filter(column ->
+                        column.type().kind() == TypeKind.BIGINT || column.type().kind() == TypeKind.DATETIME)
                 .forEach(column -> config.columnEncoding(column.name(), ColumnEncoding.PLAIN));
         var file = new AbstractOutputFile("the export") {
             @Override
@@ -74,7 +73,8 @@ public final class ParquetWriter {
                 sink.write(data);
             }
         };
-        writer = ParquetFileWriter.create(file, OutputSchema.createSchema(columns), HardwoodContext.create(0), config.build());
+        writer = ParquetFileWriter.create(
+                file, OutputSchema.createSchema(columns), HardwoodContext.create(0), config.build());
     }
 
     /// Throws unless readers that ignore case can tell the columns apart.

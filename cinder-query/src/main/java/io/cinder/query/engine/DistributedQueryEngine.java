@@ -1,8 +1,5 @@
 package io.cinder.query.engine;
 
-import io.cinder.query.DivisibleResult;
-import java.time.Duration;
-import io.cinder.query.QueryCancellation;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -21,7 +18,9 @@ import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.query.CpuMeter;
+import io.cinder.query.DivisibleResult;
 import io.cinder.query.PlannedQuery;
+import io.cinder.query.QueryCancellation;
 import io.cinder.query.QueryEngine;
 import io.cinder.query.QueryResult;
 import io.cinder.query.QuerySession;
@@ -61,6 +60,7 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

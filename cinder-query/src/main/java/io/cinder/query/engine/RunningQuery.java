@@ -1,7 +1,5 @@
 package io.cinder.query.engine;
 
-import io.cinder.query.DivisibleResult;
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +8,7 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
+import io.cinder.query.DivisibleResult;
 import io.cinder.query.QueryResult;
 import io.cinder.query.QueryUsage;
 import io.cinder.query.ResultColumn;
@@ -23,6 +22,7 @@ import io.cinder.sql.planner.PlanningBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package io.cinder.query.engine;
 
-import java.util.function.BiFunction;
 import io.cinder.query.DivisibleResult;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
 import io.cinder.query.operator.OperatorFactory;
-import java.util.Optional;
-import io.cinder.sql.planner.ParsedQuery;
 import io.cinder.query.plan.PlanNode;
+import io.cinder.sql.planner.ParsedQuery;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /// One physical plan of a query, which runs or is explained.
@@ -24,7 +24,8 @@ record StatementPlan(
                 new PlanExplainer(gather -> planner.selectTablets(gather).size(), planner.getViews()::listNotes);
         return switch (mode) {
             case EXECUTE -> factory.createOperator(getRoot.get());
-            case EXPLAIN_ANALYZE -> explainer.explainExecution(factory.createOperator(getRoot.get()), context.profile());
+            case EXPLAIN_ANALYZE ->
+                explainer.explainExecution(factory.createOperator(getRoot.get()), context.profile());
             case EXPLAIN -> explainer.explainPlan(getRoot.get());
         };
     }

@@ -1,6 +1,5 @@
 package io.cinder.query.operator;
 
-import java.util.Optional;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.DataType;
 import io.cinder.query.memory.MemoryAccount;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;

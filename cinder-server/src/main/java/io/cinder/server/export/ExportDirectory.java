@@ -1,17 +1,18 @@
 package io.cinder.server.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.load.file.FileSource;
 import io.cinder.load.file.FileUploads;
-import java.util.stream.Gatherers;
+import io.cinder.server.export.ExportRequest.UploadedFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.io.UncheckedIOException;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.cinder.server.export.ExportRequest.UploadedFile;
 
 /// The directory of one export, on the node that runs its statement. Every call blocks.
 ///

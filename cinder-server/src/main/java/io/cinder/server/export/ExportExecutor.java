@@ -1,48 +1,48 @@
 package io.cinder.server.export;
 
-import io.cinder.protocol.transport.Address;
-import io.cinder.core.error.CinderException;
-import java.util.concurrent.CompletableFuture;
-import io.prometheus.metrics.core.metrics.Counter;
-import io.cinder.query.DivisibleResult;
-import io.cinder.core.error.ErrorCode;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import io.cinder.sql.statement.ExportStatement;
-import io.cinder.protocol.membership.Feature;
-import io.cinder.load.file.FileSource;
-import io.cinder.protocol.user.Grant;
-import java.io.IOException;
-import java.util.List;
 import com.google.common.collect.Lists;
-import io.cinder.protocol.node.NodeContext;
-import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.runtime.system.ThreadPriority;
 import io.cinder.format.parquet.ParquetWriter;
-import java.nio.file.Path;
+import io.cinder.load.file.FileSource;
+import io.cinder.protocol.fileload.SourceScope;
+import io.cinder.protocol.membership.Feature;
+import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.transport.Address;
+import io.cinder.protocol.user.Grant;
 import io.cinder.protocol.user.Privilege;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.cinder.server.security.PropertyCipher;
+import io.cinder.protocol.user.UserAccount;
+import io.cinder.query.DivisibleResult;
 import io.cinder.query.QueryCancellation;
 import io.cinder.query.QueryEngine;
-import io.cinder.server.sql.QueryExecutor;
 import io.cinder.query.QueryResult;
 import io.cinder.query.ResultColumn;
-import io.cinder.core.runtime.Scheduler;
-import java.util.Set;
-import io.cinder.protocol.fileload.SourceScope;
+import io.cinder.server.export.ExportRequest.StartPart;
+import io.cinder.server.export.ExportRequest.UploadedFile;
+import io.cinder.server.security.PropertyCipher;
+import io.cinder.server.sql.QueryExecutor;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementExecutor;
 import io.cinder.server.sql.StatementResult;
-import io.cinder.core.runtime.system.ThreadPriority;
-import java.util.UUID;
+import io.cinder.sql.statement.ExportStatement;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
 import java.io.UncheckedIOException;
-import io.cinder.protocol.user.UserAccount;
-import io.cinder.core.runtime.WorkClass;
-import io.cinder.server.export.ExportRequest.StartPart;
-import io.cinder.server.export.ExportRequest.UploadedFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /// Runs `INSERT INTO FILES`, and the parts that the exports of other nodes assign to this one. Create it on the event
 /// loop.
@@ -113,7 +113,8 @@ public final class ExportExecutor implements StatementExecutor<ExportStatement> 
             directory.publishFiles(files);
             return new StatementResult.Done(
                     files.stream().mapToLong(UploadedFile::rowCount).sum(),
-                    "fileCount=%d sizeBytes=%d snapshot=%d".formatted(files.size(), sumBytes(files), result.getSnapshotIndex()));
+                    "fileCount=%d sizeBytes=%d snapshot=%d"
+                            .formatted(files.size(), sumBytes(files), result.getSnapshotIndex()));
         } catch (IOException | UncheckedIOException failure) {
             throw createWriteError(spec, failure);
         }
@@ -122,14 +123,17 @@ public final class ExportExecutor implements StatementExecutor<ExportStatement> 
     /// A user may write where it may load from.
     private SourceScope authorizePath(ExportProperties properties, StatementContext context) {
         UserAccount account = context.getAccount();
-        if (importDirectory == null || account.isClusterAdministrator() || !properties.sourceProperties().isEmpty()) {
+        if (importDirectory == null
+                || account.isClusterAdministrator()
+                || !properties.sourceProperties().isEmpty()) {
             account.checkClusterAdministrator();
             return SourceScope.CLUSTER;
         }
         Path path = importDirectory
                 .toAbsolutePath()
                 .normalize()
-                .relativize(Path.of(properties.directoryUri().substring("file://".length())).normalize());
+                .relativize(Path.of(properties.directoryUri().substring("file://".length()))
+                        .normalize());
         String databaseName = path.getName(0).toString();
         String tableName = path.getNameCount() > 1 ? path.getName(1).toString() : Grant.ALL;
         if (databaseName.isEmpty()
@@ -199,6 +203,8 @@ public final class ExportExecutor implements StatementExecutor<ExportStatement> 
 
     private static CinderException createWriteError(ExportSpec spec, Exception failure) {
         return new CinderException(
-                ErrorCode.SOURCE_UNAVAILABLE, "Cannot write to '%s': %s".formatted(spec.directoryUri(), failure), failure);
+                ErrorCode.SOURCE_UNAVAILABLE,
+                "Cannot write to '%s': %s".formatted(spec.directoryUri(), failure),
+                failure);
     }
 }

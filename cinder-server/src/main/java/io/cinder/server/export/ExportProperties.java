@@ -1,15 +1,16 @@
 package io.cinder.server.export;
 
+import static io.cinder.format.OptionReader.checkOption;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Enums;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import com.google.common.collect.Maps;
 import io.cinder.format.OptionReader;
 import io.cinder.format.parquet.ParquetWriter;
-import static java.util.Objects.requireNonNull;
-import static io.cinder.format.OptionReader.checkOption;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 
 /// The properties of `INSERT INTO FILES`, under StarRocks' names.
 ///
@@ -42,7 +43,9 @@ record ExportProperties(
                 "The property 'path' names a directory, not a file; end it with a slash if you mean the directory '%s'"
                         .formatted(path));
         String format = reader.findText("format").orElse("");
-        checkOption(format.equalsIgnoreCase("parquet"), "An export needs format='parquet', but format='%s'".formatted(format));
+        checkOption(
+                format.equalsIgnoreCase("parquet"),
+                "An export needs format='parquet', but format='%s'".formatted(format));
         checkOption(
                 reader.findText("partition_by").isEmpty(),
                 "The property 'partition_by' is not supported: export each value to its own path, with a WHERE condition");
@@ -57,10 +60,13 @@ record ExportProperties(
         long fileBytes = reader.findInteger(MIN_FILE_BYTES, MAX_FILE_BYTES, "target_max_file_size")
                 .orElse(DEFAULT_FILE_BYTES);
         List<String> otherNames = reader.findUnreadNames();
-        Map<String, String> sourceProperties = Map.copyOf(
-                Maps.filterKeys(properties, name -> otherNames.contains(OptionReader.normalizeName(name))));
-        checkOption(!isLocal || otherNames.isEmpty(), "An export to file:// does not take the properties " + otherNames);
-        checkOption(isLocal || !otherNames.isEmpty(), "An export to s3:// needs the endpoint, the region and the keys of the store");
+        Map<String, String> sourceProperties =
+                Map.copyOf(Maps.filterKeys(properties, name -> otherNames.contains(OptionReader.normalizeName(name))));
+        checkOption(
+                !isLocal || otherNames.isEmpty(), "An export to file:// does not take the properties " + otherNames);
+        checkOption(
+                isLocal || !otherNames.isEmpty(),
+                "An export to s3:// needs the endpoint, the region and the keys of the store");
         return new ExportProperties(
                 path.endsWith("/") ? path : path + "/",
                 sourceProperties,

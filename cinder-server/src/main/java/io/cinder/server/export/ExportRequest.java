@@ -1,12 +1,12 @@
 package io.cinder.server.export;
 
-import io.cinder.query.DivisibleResult;
-import java.time.Duration;
-import java.util.List;
+import io.cinder.core.codec.TypeId;
 import io.cinder.protocol.rpc.Message;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.transport.TrafficClass;
-import io.cinder.core.codec.TypeId;
+import io.cinder.query.DivisibleResult;
+import java.time.Duration;
+import java.util.List;
 
 /// The messages with which the node of an export has another one write a part. They need `Feature.EXPORTS`.
 sealed interface ExportRequest extends Message {

@@ -1,8 +1,8 @@
 package io.cinder.server.export;
 
-import java.util.Map;
 import io.cinder.format.parquet.ParquetWriter;
 import io.cinder.protocol.fileload.SourceScope;
+import java.util.Map;
 
 /// Where and how the nodes write the files of one export.
 ///

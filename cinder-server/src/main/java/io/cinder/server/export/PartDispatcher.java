@@ -1,35 +1,35 @@
 package io.cinder.server.export;
 
-import io.cinder.protocol.transport.Address;
-import java.util.ArrayList;
-import io.cinder.core.error.CinderException;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.cinder.core.error.ErrorCode;
-import io.cinder.core.runtime.Futures;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
-import java.util.LinkedHashMap;
 import com.google.common.collect.LinkedListMultimap;
-import java.util.List;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import java.util.Map;
 import com.google.common.collect.Multiset;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
-import java.util.Optional;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.Rpc;
+import io.cinder.protocol.transport.Address;
 import io.cinder.query.routing.ScanTarget;
-import io.cinder.core.runtime.Scheduler;
 import io.cinder.server.export.ExportRequest.CancelPart;
 import io.cinder.server.export.ExportRequest.PartId;
 import io.cinder.server.export.ExportRequest.PartStatus;
 import io.cinder.server.export.ExportRequest.PollPart;
 import io.cinder.server.export.ExportRequest.StartPart;
 import io.cinder.server.export.ExportRequest.UploadedFile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /// Divides the tablets of one export into parts, and has nodes with their replicas write those. Event loop.
 ///

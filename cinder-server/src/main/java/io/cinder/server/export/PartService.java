@@ -1,23 +1,23 @@
 package io.cinder.server.export;
 
-import java.util.function.BiFunction;
-import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.error.CinderException;
-import java.util.concurrent.CompletableFuture;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import io.cinder.query.QueryCancellation;
-import io.cinder.protocol.rpc.Rpc;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.rpc.Rpc;
+import io.cinder.query.QueryCancellation;
 import io.cinder.server.export.ExportRequest.CancelPart;
 import io.cinder.server.export.ExportRequest.PartId;
 import io.cinder.server.export.ExportRequest.PartStatus;
 import io.cinder.server.export.ExportRequest.PollPart;
 import io.cinder.server.export.ExportRequest.StartPart;
 import io.cinder.server.export.ExportRequest.UploadedFile;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /// Runs the parts that exports assign to this node, for as long as they ask for their status. Event loop.
 final class PartService {

@@ -1,19 +1,17 @@
 package io.cinder.server.export;
 
-import io.cinder.core.schema.DataType;
-import java.util.ArrayList;
-import io.cinder.core.schema.Column;
-import io.cinder.core.batch.ColumnBatch;
-import io.cinder.load.file.FileUploads;
-import java.io.IOException;
-import java.util.List;
 import com.google.common.primitives.Longs;
-import io.cinder.query.memory.MemoryAccount;
+import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.schema.DataType;
 import io.cinder.format.parquet.ParquetWriter;
+import io.cinder.load.file.FileUploads;
 import io.cinder.query.QueryResult;
 import io.cinder.query.ResultColumn;
-import com.google.common.collect.Streams;
+import io.cinder.query.memory.MemoryAccount;
 import io.cinder.server.export.ExportRequest.UploadedFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 
 /// Writes the rows of a result to unpublished Parquet files. It blocks.
 final class PartWriter {
@@ -31,7 +29,9 @@ final class PartWriter {
         this.spec = spec;
         this.uploads = uploads;
         this.partIndex = partIndex;
-        columns = resultColumns.stream().map(column -> new DataType.Field(column.name(), column.type())).toList();
+        columns = resultColumns.stream()
+                .map(column -> new DataType.Field(column.name(), column.type()))
+                .toList();
     }
 
     /// Returns no file for a result without rows.
@@ -40,13 +40,18 @@ final class PartWriter {
         ColumnBatch batch = result.readBatch();
         try (MemoryAccount memory = result.openMemoryAccount()) {
             long rowGroupBytes = Longs.min(
-                    MAX_ROW_GROUP_BYTES, spec.targetFileBytes(), memory.getMaxQueryBytes() / ROW_GROUPS_PER_QUERY_LIMIT);
+                    MAX_ROW_GROUP_BYTES,
+                    spec.targetFileBytes(),
+                    memory.getMaxQueryBytes() / ROW_GROUPS_PER_QUERY_LIMIT);
             while (batch != null) {
                 String uri = spec.getFileUri(partIndex, files.size());
                 try (FileUploads.Upload upload = uploads.startUpload(uri)) {
                     var writer = new ParquetWriter(columns, spec.codec(), rowGroupBytes, upload::write);
-                    for (; batch != null && writer.getSizeBytes() < spec.targetFileBytes(); batch = result.readBatch()) {
-                        long uploadBytes = Math.min(writer.getSizeBytes() + rowGroupBytes, FileUploads.Upload.MAX_BUFFER_BYTES);
+                    for (;
+                            batch != null && writer.getSizeBytes() < spec.targetFileBytes();
+                            batch = result.readBatch()) {
+                        long uploadBytes =
+                                Math.min(writer.getSizeBytes() + rowGroupBytes, FileUploads.Upload.MAX_BUFFER_BYTES);
                         writer.writeBatch(batch, sizeBytes -> memory.ensureSizeBytes(sizeBytes + uploadBytes));
                     }
                     files.add(finishFile(uri, writer, upload));
@@ -60,7 +65,8 @@ final class PartWriter {
     UploadedFile writeEmptyFile() throws IOException {
         String uri = spec.getFileUri(partIndex, 0);
         try (FileUploads.Upload upload = uploads.startUpload(uri)) {
-            return finishFile(uri, new ParquetWriter(columns, spec.codec(), MAX_ROW_GROUP_BYTES, upload::write), upload);
+            return finishFile(
+                    uri, new ParquetWriter(columns, spec.codec(), MAX_ROW_GROUP_BYTES, upload::write), upload);
         }
     }
 

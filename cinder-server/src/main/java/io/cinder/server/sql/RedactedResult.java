@@ -1,17 +1,17 @@
 package io.cinder.server.sql;
 
-import io.cinder.query.DivisibleResult;
-import io.cinder.query.memory.MemoryAccount;
-import java.util.Optional;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
+import io.cinder.query.DivisibleResult;
 import io.cinder.query.QueryResult;
 import io.cinder.query.QueryUsage;
 import io.cinder.query.ResultColumn;
+import io.cinder.query.memory.MemoryAccount;
 import io.cinder.sql.expression.RoundingGuard;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /// The result of a query with a table that its user may read only through a view. The expressions of the view can fail

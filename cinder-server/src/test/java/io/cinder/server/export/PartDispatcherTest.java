@@ -1,38 +1,39 @@
 package io.cinder.server.export;
 
-import io.cinder.protocol.transport.Address;
-import java.util.ArrayList;
-import io.cinder.core.error.CinderException;
-import java.util.concurrent.CompletableFuture;
-import io.cinder.query.DivisibleResult;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.cinder.core.error.ErrorCode;
-import io.cinder.core.runtime.Futures;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.cinder.core.id.NodeId;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.cinder.format.parquet.ParquetWriter;
-import io.cinder.query.plan.PlanNode;
-import io.cinder.query.QueryCancellation;
-import java.util.random.RandomGenerator;
-import io.cinder.query.routing.ScanTarget;
-import io.cinder.core.runtime.Scheduler;
-import io.cinder.testkit.SimulatedProcess;
-import io.cinder.testkit.Simulation;
-import io.cinder.protocol.fileload.SourceScope;
-import com.google.common.collect.Streams;
-import io.cinder.core.id.TableId;
-import io.cinder.core.id.TabletId;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Streams;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.format.parquet.ParquetWriter;
+import io.cinder.protocol.fileload.SourceScope;
+import io.cinder.protocol.transport.Address;
+import io.cinder.query.DivisibleResult;
+import io.cinder.query.QueryCancellation;
+import io.cinder.query.plan.PlanNode;
+import io.cinder.query.routing.ScanTarget;
 import io.cinder.server.export.ExportRequest.StartPart;
 import io.cinder.server.export.ExportRequest.UploadedFile;
+import io.cinder.testkit.SimulatedProcess;
+import io.cinder.testkit.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /// Runs the protocol on a simulated network. A part writes one file for each tablet, whose token names the tablet.
 class PartDispatcherTest {
@@ -111,7 +112,9 @@ class PartDispatcherTest {
         Scheduler scheduler = node.getEnvironment().scheduler();
         new PartService(scheduler, node.getRpc(), (part, cancellation) -> {
             cancellations.add(cancellation);
-            return Futures.completeAfter(scheduler, Duration.ofMillis(100 + simulation.getRandom().nextInt(6000)))
+            return Futures.completeAfter(
+                            scheduler,
+                            Duration.ofMillis(100 + simulation.getRandom().nextInt(6000)))
                     .thenApply(_ -> listFiles(part));
         });
     }
@@ -156,6 +159,7 @@ class PartDispatcherTest {
         };
         Scheduler scheduler = driver.getEnvironment().scheduler();
         var whole = new StartPart(spec, 0, rows, "root", TIMEOUT);
-        return Futures.callOnEventLoop(scheduler, new PartDispatcher(scheduler, driver.getRpc(), directory, whole, 2)::start);
+        return Futures.callOnEventLoop(
+                scheduler, new PartDispatcher(scheduler, driver.getRpc(), directory, whole, 2)::start);
     }
 }

@@ -1,17 +1,18 @@
 package io.cinder.tests.export;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.nio.file.Files;
-import java.util.concurrent.Future;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.cluster.LocalProcess;
-import java.nio.file.Path;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
-import org.junit.jupiter.api.Test;
-import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.support.Waits;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
 
 class ExportFaultTest {
     private static final int ROW_COUNT = 100_000;
@@ -24,9 +25,12 @@ class ExportFaultTest {
             String database = cluster.createDatabase(ExportTest.CREATE_SALES.replace("BUCKETS 8", "BUCKETS 40"));
             ExportTest.pushSales(cluster, database, ROW_COUNT);
             for (int replicaNumber = 0; replicaNumber < 3; replicaNumber++) {
-                RawRequest count = RawRequest.ofSql(database, "SELECT SUM(id) FROM sales").withReplica(replicaNumber);
+                RawRequest count =
+                        RawRequest.ofSql(database, "SELECT SUM(id) FROM sales").withReplica(replicaNumber);
                 Waits.waitUntil(
-                        "the replica has the rows", TestCluster.TIMEOUT, () -> cluster.sendRequest(0, count).hasSucceeded());
+                        "the replica has the rows",
+                        TestCluster.TIMEOUT,
+                        () -> cluster.sendRequest(0, count).hasSucceeded());
             }
             Path directory = cluster.getLocalCluster().getImportDirectory().resolve("export");
             LocalProcess killed = cluster.getNodes().get(3);

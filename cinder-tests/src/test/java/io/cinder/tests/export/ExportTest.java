@@ -1,34 +1,35 @@
 package io.cinder.tests.export;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.extension.ExtendWith;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Properties;
-import io.cinder.tools.support.RawRequest;
-import io.cinder.tools.support.RemoteFileLoad;
-import io.cinder.tests.harness.S3Server;
-import java.sql.SQLException;
-import io.cinder.tests.harness.SharedCluster;
-import java.util.stream.Stream;
-import java.util.StringJoiner;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.cinder.tests.harness.TestCluster;
-import org.junit.jupiter.params.provider.ValueSource;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cinder.tests.harness.S3Server;
+import io.cinder.tests.harness.SharedCluster;
+import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RemoteFileLoad;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 class ExportTest {
@@ -59,7 +60,8 @@ class ExportTest {
     ExportTest(TestCluster cluster) {
         this.cluster = cluster;
         database = cluster.createDatabase(CREATE_SALES);
-        directory = cluster.getLocalCluster().getImportDirectory().resolve(database).resolve("sales");
+        directory =
+                cluster.getLocalCluster().getImportDirectory().resolve(database).resolve("sales");
     }
 
     @ParameterizedTest
@@ -81,7 +83,8 @@ class ExportTest {
                         "2|false" + "|null".repeat(11) + "||null|[]|{}|[]",
                         "3" + "|null".repeat(17));
         runStatement("LOAD LABEL restore (DATA INFILE ('file://%s/*') INTO TABLE restored)".formatted(directory));
-        RemoteFileLoad.Status status = new RemoteFileLoad(cluster.getClient(), database, "restore").waitUntilEnded(_ -> {});
+        RemoteFileLoad.Status status =
+                new RemoteFileLoad(cluster.getClient(), database, "restore").waitUntilEnded(_ -> {});
         assertThat(cluster.queryRows(database, "SELECT * FROM restored ORDER BY id"))
                 .as(status.toString())
                 .isEqualTo(cluster.queryRows(database, "SELECT * FROM typed ORDER BY id"));
@@ -90,9 +93,12 @@ class ExportTest {
     @Test
     void writesRowsOnReplicasAndOtherResultsOnOneNode() throws SQLException, IOException {
         pushSales(cluster, database, 1000);
-        runStatement("CREATE TABLE stores (store INT, name STRING) DUPLICATE KEY (store) DISTRIBUTED BY HASH (store) BUCKETS 1");
+        runStatement(
+                "CREATE TABLE stores (store INT, name STRING) DUPLICATE KEY (store) DISTRIBUTED BY HASH (store) BUCKETS 1");
         runStatement("INSERT INTO stores VALUES (1, 'east'), (2, 'west')");
-        long snapshot = cluster.getClient().executeQuery(database, "SELECT COUNT(*) FROM sales").snapshot();
+        long snapshot = cluster.getClient()
+                .executeQuery(database, "SELECT COUNT(*) FROM sales")
+                .snapshot();
         runStatement("DELETE FROM sales WHERE id >= 100");
 
         assertThat(exportTotals("all", "", "SELECT id + 1 AS id FROM sales")).isEqualTo("100|5050|true");
@@ -100,11 +106,14 @@ class ExportTest {
                 .isEqualTo("20|930|true");
         assertThat(exportTotals("earlier", "", "SELECT id FROM sales FOR VERSION AS OF " + snapshot))
                 .isEqualTo("1000|499500|true");
-        assertThat(exportTotals("single", ", 'single' = 'true'", "SELECT id FROM sales")).isEqualTo("100|4950|false");
+        assertThat(exportTotals("single", ", 'single' = 'true'", "SELECT id FROM sales"))
+                .isEqualTo("100|4950|false");
         assertThat(exportTotals("grouped", "", "SELECT SUM(id) AS id FROM sales GROUP BY store"))
                 .isEqualTo("10|4950|false");
-        assertThat(exportTotals("limited", "", "SELECT id FROM sales ORDER BY id LIMIT 3")).isEqualTo("3|3|false");
-        assertThat(exportTotals("empty", "", "SELECT id FROM sales WHERE note = 'none'")).isEqualTo("0|null|false");
+        assertThat(exportTotals("limited", "", "SELECT id FROM sales ORDER BY id LIMIT 3"))
+                .isEqualTo("3|3|false");
+        assertThat(exportTotals("empty", "", "SELECT id FROM sales WHERE note = 'none'"))
+                .isEqualTo("0|null|false");
         assertThat(listFileNames(directory.resolve("empty"))).hasSize(2).contains("_SUCCESS");
     }
 
@@ -126,10 +135,12 @@ class ExportTest {
                             statement.formatted("denied", "", query).replace(S3Server.SECRET_KEY, "wrong")))
                     .hasMessageContaining("The object store refused");
         }
-        String totals = "SELECT COUNT(DISTINCT hash), SUM(id), COUNT(DISTINCT filename) > 8 FROM read_parquet('%s/*.parquet', filename = true)";
+        String totals =
+                "SELECT COUNT(DISTINCT hash), SUM(id), COUNT(DISTINCT filename) > 8 FROM read_parquet('%s/*.parquet', filename = true)";
         assertThat(queryDuckDb(totals.formatted(bucket.resolve("one")))).containsExactly("100000|4999950000|false");
         assertThat(queryDuckDb(totals.formatted(bucket.resolve("many")))).containsExactly("100000|4999950000|true");
-        assertThat(cluster.queryRows(database, "SELECT * FROM information_schema.audit_log").toString())
+        assertThat(cluster.queryRows(database, "SELECT * FROM information_schema.audit_log")
+                        .toString())
                 .contains("INSERT INTO FILES")
                 .doesNotContain(S3Server.SECRET_KEY);
     }
@@ -139,7 +150,8 @@ class ExportTest {
         pushSales(cluster, database, 1000);
         String query = "SELECT IF(id = 999, 9223372036854775807, 0) + id AS id FROM sales";
 
-        assertThatThrownBy(() -> runStatement(formatExport(directory, "", query))).hasMessageContaining("NUMERIC_OVERFLOW");
+        assertThatThrownBy(() -> runStatement(formatExport(directory, "", query)))
+                .hasMessageContaining("NUMERIC_OVERFLOW");
 
         assertThat(listFileNames(directory)).isEmpty();
         runStatement(formatExport(directory, "", "SELECT id FROM sales"));
@@ -167,7 +179,8 @@ class ExportTest {
         String user = database + "_analyst";
         runStatement("CREATE USER %s IDENTIFIED BY 'long-enough-password'".formatted(user));
         runStatement("GRANT LOAD ON %s.sales TO %s".formatted(database, user));
-        String url = "jdbc:mysql://127.0.0.1:%d/%s".formatted(cluster.getNodes().getFirst().getMysqlPort(), database);
+        String url = "jdbc:mysql://127.0.0.1:%d/%s"
+                .formatted(cluster.getNodes().getFirst().getMysqlPort(), database);
         try (Connection connection = DriverManager.getConnection(url, user, "long-enough-password");
                 Statement statement = connection.createStatement()) {
             String export = formatExport(directory.resolve("own"), "", "SELECT id FROM sales");
@@ -178,8 +191,9 @@ class ExportTest {
                 assertThatThrownBy(() -> statement.execute(formatExport(directory.resolve(path), "", "SELECT 1")))
                         .hasMessageContaining("Access denied");
             }
-            assertThatThrownBy(() -> statement.execute(
-                            "INSERT INTO FILES ('path' = 's3://b/d', 'format' = 'parquet', 's3.endpoint' = 'http://127.0.0.1:1') SELECT 1"))
+            assertThatThrownBy(
+                            () -> statement.execute(
+                                    "INSERT INTO FILES ('path' = 's3://b/d', 'format' = 'parquet', 's3.endpoint' = 'http://127.0.0.1:1') SELECT 1"))
                     .hasMessageContaining("Access denied");
             assertThat(statement.executeUpdate(export)).isEqualTo(2);
         }
