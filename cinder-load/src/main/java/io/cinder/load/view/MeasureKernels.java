@@ -7,6 +7,7 @@ import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.PhysicalType;
+import io.cinder.core.schema.TypeKind;
 import io.cinder.sql.expression.Vectors;
 import io.cinder.sql.view.ViewPlan;
 import java.util.Arrays;
@@ -26,7 +27,9 @@ final class MeasureKernels {
         boolean isWideSum = sumType.getPhysicalType() == PhysicalType.INT128;
         return switch (values) {
             case LongVector longs ->
-                isWideSum || isBelow(longs.getValues(), values.getNulls(), rowCount, MAX_NARROW_SUM);
+                isWideSum
+                        || isTypeBelow(values.getType(), rowCount)
+                        || isBelow(longs.getValues(), values.getNulls(), rowCount, MAX_NARROW_SUM);
             case Int128Vector wide -> isBelow(wide.getHighWords(), values.getNulls(), rowCount, MAX_WIDE_SUM_HIGH_WORD);
             case StringVector _ -> false;
         };
@@ -45,12 +48,26 @@ final class MeasureKernels {
         };
     }
 
+    private static boolean isTypeBelow(DataType type, int rowCount) {
+        return type.kind() == TypeKind.DECIMAL && Math.powExact(10L, type.precision()) < MAX_NARROW_SUM / rowCount;
+    }
+
     private static boolean isBelow(long[] words, boolean[] nulls, int rowCount, long maxSum) {
         long magnitudes = 0;
         for (int row = 0; row < rowCount; row++) {
             magnitudes |= nulls[row] ? 0 : words[row] ^ (words[row] >> 63);
         }
         return magnitudes < maxSum / rowCount;
+    }
+
+    static ColumnVector countRows(int rowCount, RowGrouper groups) {
+        var result = new LongVector(DataType.BIGINT, groups.getGroupCount());
+        long[] counts = result.getValues();
+        int[] groupIndexes = groups.getGroupIndexes();
+        for (int row = 0; row < rowCount; row++) {
+            counts[groupIndexes[row]]++;
+        }
+        return result;
     }
 
     private static ColumnVector countValues(ColumnVector values, int rowCount, RowGrouper groups) {

@@ -22,9 +22,13 @@ public final class ViewAggregator {
     private final ViewPlan plan;
     private final List<Integer> sourceIndexes;
 
+    /// Those after the row count.
+    private final List<ViewPlan.Measure> measures;
+
     private ViewAggregator(MaterializedView view, TableSchema baseSchema) {
         this.view = view;
         plan = ViewPlan.decodePlan(view.encodedPlan());
+        measures = plan.measures().subList(1, plan.measures().size());
         sourceIndexes = view.sourceColumns().stream()
                 .map(column -> baseSchema.getColumnIndex(column.id()))
                 .toList();
@@ -62,8 +66,8 @@ public final class ViewAggregator {
             return ColumnBatch.create(plan.getTypes(), 0);
         }
         ColumnBatch keys = Evaluator.projectBatch(compile.apply(plan.keys()), rows);
-        ColumnBatch arguments = Evaluator.projectBatch(
-                compile.apply(Lists.transform(plan.measures(), ViewPlan.Measure::argument)), rows);
+        ColumnBatch arguments =
+                Evaluator.projectBatch(compile.apply(Lists.transform(measures, ViewPlan.Measure::argument)), rows);
         if (canAddValues(arguments)) {
             groups.groupRows(keys);
         } else {
@@ -71,16 +75,17 @@ public final class ViewAggregator {
         }
         List<ColumnVector> vectors =
                 new ArrayList<>(Vectors.gatherRows(keys, groups.copyFirstRows()).getVectors());
-        for (int index = 0; index < plan.measures().size(); index++) {
-            vectors.add(MeasureKernels.computeMeasure(
-                    plan.measures().get(index), arguments.getVector(index), rowCount, groups));
+        vectors.add(MeasureKernels.countRows(rowCount, groups));
+        for (int index = 0; index < measures.size(); index++) {
+            vectors.add(
+                    MeasureKernels.computeMeasure(measures.get(index), arguments.getVector(index), rowCount, groups));
         }
         return new ColumnBatch(vectors, groups.getGroupCount());
     }
 
     private boolean canAddValues(ColumnBatch arguments) {
-        return IntStream.range(0, plan.measures().size()).allMatch(index -> {
-            ViewPlan.Measure measure = plan.measures().get(index);
+        return IntStream.range(0, measures.size()).allMatch(index -> {
+            ViewPlan.Measure measure = measures.get(index);
             return measure.kind() != ViewPlan.Kind.SUM
                     || MeasureKernels.canAddValues(
                             arguments.getVector(index), arguments.getRowCount(), measure.getType());

@@ -185,8 +185,8 @@ public final class BufferSnapshot {
                 for (EncodedSegment delta : hasOverflowed
                         ? List.<EncodedSegment>of()
                         : encoder.get().encodeBatch(layout.schema, rows)) {
-                    SliceMap.selectRuns(SliceMap.padDelta(delta.bytes()), other -> other == hash)
-                            .forEach(run -> slices.addDelta(run, 1));
+                    DeltaBlock.listBlocks(SliceMap.padDelta(delta.bytes()))
+                            .forEach(block -> slices.addBlock(block, other -> other == hash, 1));
                 }
             } catch (CinderException _) {
                 hasOverflowed = true;

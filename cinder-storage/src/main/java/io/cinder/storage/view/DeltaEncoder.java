@@ -12,6 +12,7 @@ import io.cinder.storage.segment.BucketFunction;
 import io.cinder.storage.segment.EncodedSegment;
 import io.cinder.storage.segment.PartitionIndexer;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,23 +23,44 @@ public final class DeltaEncoder {
     /// Bounds the scratch memory if expressions or repeated strings make the keys far larger than their input.
     static final int MAX_BATCH_BYTES = Math.clamp(MemoryPolicy.JVM.heapBytes() / 32, 1, 128 << 20);
 
-    /// Rows are ordered by this many ranges of their hashes, which makes the runs long enough.
+    /// Runs are ordered by this many ranges of their hashes, which brings most of those with equal keys together.
     private static final int MAX_CELL_COUNT = 8192;
+
+    /// A run with this share of the rows may be that of a spread value. It gets a block of its own, which a loader
+    /// can send to another tablet without the others.
+    private static final int MAX_SEPARATE_RUN_COUNT = 400;
+
+    /// The header of a block is as large as about this many rows.
+    private static final int MIN_SEPARATE_ROW_COUNT = 20;
 
     /// A larger buffer is not kept between batches.
     private static final int MAX_RETAINED_BYTES = 1 << 20;
 
     private final KeyWriter prefixes = new KeyWriter();
     private final KeyWriter keys = new KeyWriter();
+
+    /// These three are by row.
     private long[] hashes = new long[0];
+
     private long[] cells = new long[0];
+    private long[] changes = new long[0];
+
     private int[] rowOrder = new int[0];
 
-    /// By index of `rowOrder`.
-    private boolean[] startsRun = new boolean[0];
-
+    /// By run, its first index of `rowOrder`.
     private int[] runStarts = new int[0];
+
+    /// By run, its first row.
     private int[] runRows = new int[0];
+
+    /// The first row of each sequence of rows with equal prefixes.
+    private int[] sequenceStarts = new int[0];
+
+    private int[] sequenceOrder = new int[0];
+
+    /// By word, then by index of `rowOrder`.
+    private long[][] orderedWords = new long[0][];
+
     private byte[] output = new byte[0];
 
     /// Returns deltas in the place of segments. Throws `LIMIT_EXCEEDED` for sums or keys that are too large.
@@ -49,24 +71,31 @@ public final class DeltaEncoder {
         }
         var layout = new DeltaLayout(schema);
         long[][] words = listWords(layout, batch);
+        allocateArrays(rowCount, words.length);
+        int sequenceCount = findSequences(layout, batch);
         var partitions = new PartitionIndexer();
-        int cellsPerTablet = orderRows(schema, batch, partitions);
-        int runCount = findRuns(layout, batch);
+        int cellsPerTablet = orderSequences(schema, batch, sequenceCount, partitions);
+        int runCount = joinSequences(layout, batch, sequenceCount);
         prefixes.encodeKeys(schema, batch, layout.prefixColumns, runRows, runCount);
         keys.encodeKeys(schema, batch, layout.keyColumns, rowOrder, rowCount);
+        for (int word = 0; word < words.length; word++) {
+            orderWords(words[word], orderedWords[word], rowCount);
+        }
+        int minSeparateRowCount = Math.max(MIN_SEPARATE_ROW_COUNT, rowCount / MAX_SEPARATE_RUN_COUNT);
         List<EncodedSegment> deltas = new ArrayList<>();
-        for (int run = 0; run < runCount; ) {
-            int firstRun = run;
-            int tablet = (int) cells[runRows[run]] / cellsPerTablet;
-            int sizeBytes = 0;
-            for (; run < runCount && cells[runRows[run]] < (tablet + 1L) * cellsPerTablet; run++) {
-                sizeBytes = writeRun(run, words, sizeBytes);
+        for (int firstRun = 0; firstRun < runCount; ) {
+            int tablet = (int) cells[runRows[firstRun]] / cellsPerTablet;
+            int endRun = firstRun;
+            while (endRun < runCount && cells[runRows[endRun]] < (tablet + 1L) * cellsPerTablet) {
+                endRun++;
             }
+            int sizeBytes = writeBlocks(firstRun, endRun, minSeparateRowCount, words.length);
             deltas.add(new EncodedSegment(
                     partitions.getPartitionKey(tablet / schema.bucketCount()),
                     tablet % schema.bucketCount(),
-                    runStarts[run] - runStarts[firstRun],
+                    runStarts[endRun] - runStarts[firstRun],
                     ByteBuffer.wrap(Arrays.copyOf(output, sizeBytes))));
+            firstRun = endRun;
         }
         output = output.length > MAX_RETAINED_BYTES ? new byte[0] : output;
         prefixes.trimBuffer();
@@ -88,115 +117,185 @@ public final class DeltaEncoder {
         return whole.flip();
     }
 
-    /// Sorts the rows by cell, and returns the count of the consecutive cells of each tablet.
-    private int orderRows(TableSchema schema, ColumnBatch batch, PartitionIndexer partitions) {
-        int rowCount = batch.getRowCount();
+    private void allocateArrays(int rowCount, int wordCount) {
         if (hashes.length < rowCount) {
             hashes = new long[rowCount];
             cells = new long[rowCount];
+            changes = new long[rowCount];
             rowOrder = new int[rowCount];
-            startsRun = new boolean[rowCount];
             runStarts = new int[rowCount + 1];
             runRows = new int[rowCount];
+            sequenceStarts = new int[rowCount + 1];
+            sequenceOrder = new int[rowCount];
+            orderedWords = new long[0][];
         }
+        if (orderedWords.length < wordCount) {
+            orderedWords = new long[wordCount][hashes.length];
+        }
+    }
+
+    /// Returns their count. The rows of a sorted table have long ones, so the later steps treat few of them.
+    private int findSequences(DeltaLayout layout, ColumnBatch batch) {
+        int rowCount = batch.getRowCount();
+        int[] rows = rowOrder;
+        for (int row = 0; row < rowCount; row++) {
+            rows[row] = row;
+        }
+        markChanges(layout, batch, rows, rowCount);
+        int[] starts = sequenceStarts;
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            starts[count] = row;
+            count += (int) ((changes[row] | -changes[row]) >>> 63);
+        }
+        starts[count] = rowCount;
+        return count;
+    }
+
+    /// Sorts them by cell, and returns the count of the consecutive cells of each tablet.
+    private int orderSequences(TableSchema schema, ColumnBatch batch, int sequenceCount, PartitionIndexer partitions) {
         BucketFunction.computeHashes(schema, batch, hashes);
-        Arrays.fill(cells, 0, rowCount, 0);
+        Arrays.fill(cells, 0, batch.getRowCount(), 0);
         if (partitions.findOnlyPartition(schema, batch) == PartitionIndexer.SEVERAL_PARTITIONS) {
             partitions.addPartitionOffsets(schema, batch, cells);
         }
         int tabletCount = Math.multiplyExact(partitions.getPartitionCount(), schema.bucketCount());
-        int cellsPerTablet = Math.max(1, Math.min(MAX_CELL_COUNT, 2 * rowCount) / tabletCount);
+        int cellsPerTablet = Math.max(1, Math.min(MAX_CELL_COUNT, 2 * sequenceCount) / tabletCount);
         int cellsPerPartition = cellsPerTablet * schema.bucketCount();
         int[] starts = new int[tabletCount * cellsPerTablet + 1];
-        for (int row = 0; row < rowCount; row++) {
+        for (int sequence = 0; sequence < sequenceCount; sequence++) {
+            int row = sequenceStarts[sequence];
             cells[row] = cells[row] * cellsPerTablet + BucketFunction.scaleHash(hashes[row], cellsPerPartition);
             starts[(int) cells[row] + 1]++;
         }
         for (int cell = 1; cell < starts.length; cell++) {
             starts[cell] += starts[cell - 1];
         }
-        for (int row = 0; row < rowCount; row++) {
-            rowOrder[starts[(int) cells[row]]++] = row;
+        for (int sequence = 0; sequence < sequenceCount; sequence++) {
+            sequenceOrder[starts[(int) cells[sequenceStarts[sequence]]]++] = sequence;
         }
         return cellsPerTablet;
     }
 
-    /// Returns their count. Equal strings with different codes, or NULLs with different values, only split a run.
-    private int findRuns(DeltaLayout layout, ColumnBatch batch) {
-        int rowCount = batch.getRowCount();
-        Arrays.fill(startsRun, 0, rowCount, false);
-        startsRun[0] = true;
-        for (int column : layout.prefixColumns) {
-            ColumnVector vector = batch.getVector(column);
-            switch (vector) {
-                case LongVector longs -> markChanges(longs.getValues(), rowCount);
-                case Int128Vector wide -> {
-                    markChanges(wide.getHighWords(), rowCount);
-                    markChanges(wide.getLowWords(), rowCount);
-                }
-                case StringVector strings -> {
-                    int[] codes = strings.getCodes();
-                    for (int index = 1; index < rowCount; index++) {
-                        startsRun[index] |= codes[rowOrder[index]] != codes[rowOrder[index - 1]];
-                    }
-                }
-            }
-            for (int index = 1; vector.mayHaveNulls() && index < rowCount; index++) {
-                startsRun[index] |= vector.isNull(rowOrder[index]) != vector.isNull(rowOrder[index - 1]);
-            }
+    /// Orders the rows, makes a run of adjacent sequences with equal prefixes, and returns the count of the runs.
+    private int joinSequences(DeltaLayout layout, ColumnBatch batch, int sequenceCount) {
+        for (int index = 0; index < sequenceCount; index++) {
+            runRows[index] = sequenceStarts[sequenceOrder[index]];
         }
+        markChanges(layout, batch, runRows, sequenceCount);
+        int[] rows = rowOrder;
         int runCount = 0;
-        for (int index = 0; index < rowCount; index++) {
-            if (startsRun[index]) {
-                runStarts[runCount] = index;
-                runRows[runCount++] = rowOrder[index];
+        int rowCount = 0;
+        for (int index = 0; index < sequenceCount; index++) {
+            int row = sequenceStarts[sequenceOrder[index]];
+            int endRow = sequenceStarts[sequenceOrder[index] + 1];
+            for (boolean startsRun = changes[index] != 0; row < endRow; startsRun = true) {
+                if (startsRun) {
+                    runStarts[runCount] = rowCount;
+                    runRows[runCount++] = row;
+                    // A run that continues a full one starts within a sequence.
+                    cells[row] = cells[sequenceStarts[sequenceOrder[index]]];
+                }
+                int end = Math.min(endRow, row + DeltaBlock.MAX_ROW_COUNT - (rowCount - runStarts[runCount - 1]));
+                while (row < end) {
+                    rows[rowCount++] = row++;
+                }
             }
         }
         runStarts[runCount] = rowCount;
         return runCount;
     }
 
-    private void markChanges(long[] values, int rowCount) {
-        for (int index = 1; index < rowCount; index++) {
-            startsRun[index] |= values[rowOrder[index]] != values[rowOrder[index - 1]];
+    /// Makes each element of `changes` 0 unless that of `rows` has another prefix than the one before it. Equal
+    /// strings with different codes, or NULLs with different values, only split a run.
+    private void markChanges(DeltaLayout layout, ColumnBatch batch, int[] rows, int count) {
+        Arrays.fill(changes, 0, count, 0);
+        changes[0] = 1;
+        for (int column : layout.prefixColumns) {
+            ColumnVector vector = batch.getVector(column);
+            switch (vector) {
+                case LongVector longs -> markChanges(longs.getValues(), rows, count);
+                case Int128Vector wide -> {
+                    markChanges(wide.getHighWords(), rows, count);
+                    markChanges(wide.getLowWords(), rows, count);
+                }
+                case StringVector strings -> {
+                    int[] codes = strings.getCodes();
+                    for (int index = 1; index < count; index++) {
+                        changes[index] |= codes[rows[index]] ^ codes[rows[index - 1]];
+                    }
+                }
+            }
+            for (int index = 1; vector.mayHaveNulls() && index < count; index++) {
+                changes[index] |= vector.isNull(rows[index]) == vector.isNull(rows[index - 1]) ? 0 : 1;
+            }
         }
     }
 
-    /// Returns the next offset. It treats the first two words apart, because an inner loop costs more than its
-    /// work.
-    private int writeRun(int run, long[][] words, int startOffset) {
-        int start = runStarts[run];
-        int end = runStarts[run + 1];
-        int maxEndOffset = startOffset
-                + DeltaLayout.RUN_HEADER_BYTES
-                + DeltaLayout.PADDING_BYTES
-                + prefixes.getMaxSizeBytes(run, run + 1)
-                + keys.getMaxSizeBytes(start, end)
-                + Long.BYTES * (words.length + 1) * (end - start + 1);
-        if (maxEndOffset > output.length) {
-            output = Arrays.copyOf(output, maxEndOffset + maxEndOffset / 2);
+    private void markChanges(long[] values, int[] rows, int count) {
+        long[] marks = changes;
+        long previous = values[rows[0]];
+        for (int index = 1; index < count; index++) {
+            long value = values[rows[index]];
+            marks[index] |= value ^ previous;
+            previous = value;
         }
-        byte[] bytes = output;
-        long[] firstWords = words[0];
-        long[] secondWords = words[Math.min(1, words.length - 1)];
-        int offset = prefixes.writeKey(run, bytes, startOffset + DeltaLayout.RUN_HEADER_BYTES);
-        for (int index = start; index < end; index++) {
-            int row = rowOrder[index];
-            offset = DeltaLayout.writeWord(bytes, keys.writeKey(index, bytes, offset), firstWords[row]);
-            offset = words.length > 1 ? DeltaLayout.writeWord(bytes, offset, secondWords[row]) : offset;
-            offset = words.length > 2 ? writeFurtherWords(words, row, offset) : offset;
+    }
+
+    private void orderWords(long[] values, long[] ordered, int rowCount) {
+        int[] rows = rowOrder;
+        for (int index = 0; index < rowCount; index++) {
+            long value = values[rows[index]];
+            ordered[index] = (value << 1) ^ (value >> 63);
         }
-        long length = (long) offset - startOffset - DeltaLayout.RUN_HEADER_BYTES;
-        Words.writeWord(bytes, startOffset + Integer.BYTES, length << Integer.SIZE);
-        Words.writeWord(bytes, startOffset, hashes[runRows[run]]);
+    }
+
+    /// Writes the delta of one tablet to `output`, and returns its size.
+    private int writeBlocks(int firstRun, int endRun, int minSeparateRowCount, int wordCount) {
+        int offset = 0;
+        for (int run = firstRun; run < endRun; ) {
+            int blockRun = run++;
+            boolean isSeparate = runStarts[run] - runStarts[blockRun] >= minSeparateRowCount;
+            while (!isSeparate
+                    && run < endRun
+                    && runStarts[run + 1] - runStarts[run] < minSeparateRowCount
+                    && runStarts[run + 1] - runStarts[blockRun] <= DeltaBlock.MAX_ROW_COUNT) {
+                run++;
+            }
+            offset = writeBlock(blockRun, run, wordCount, offset);
+        }
         return offset;
     }
 
-    private int writeFurtherWords(long[][] words, int row, int startOffset) {
-        int offset = startOffset;
-        for (int word = 2; word < words.length; word++) {
-            offset = DeltaLayout.writeWord(output, offset, words[word][row]);
+    /// Returns the next offset.
+    private int writeBlock(int firstRun, int endRun, int wordCount, int blockOffset) {
+        int start = runStarts[firstRun];
+        int end = runStarts[endRun];
+        int longKeysOffset = blockOffset + DeltaBlock.HEADER_BYTES + (endRun - firstRun) * DeltaBlock.RUN_BYTES;
+        int maxEndOffset = longKeysOffset
+                + prefixes.getMaxSizeBytes(firstRun, endRun)
+                + keys.getMaxSizeBytes(start, end)
+                + wordCount * BitLane.getMaxSizeBytes(end - start)
+                + DeltaLayout.PADDING_BYTES;
+        if (maxEndOffset > output.length) {
+            output = Arrays.copyOf(output, maxEndOffset + maxEndOffset / 2);
         }
+        for (int run = firstRun; run < endRun; run++) {
+            int runOffset = blockOffset + DeltaBlock.HEADER_BYTES + (run - firstRun) * DeltaBlock.RUN_BYTES;
+            Words.writeWord(output, runOffset, hashes[runRows[run]]);
+            Words.writeWord(output, runOffset + Long.BYTES, (long) runStarts[run + 1] - start);
+        }
+        int offset = prefixes.writeLongKeys(firstRun, endRun, output, blockOffset, longKeysOffset);
+        int lanesOffset = keys.writeLongKeys(start, end, output, blockOffset, offset);
+        offset = keys.writeLanes(start, end, output, prefixes.writeLanes(firstRun, endRun, output, lanesOffset));
+        for (int word = 0; word < wordCount; word++) {
+            offset = BitLane.writeLane(orderedWords[word], start, end, output, offset);
+        }
+        ByteBuffer.wrap(output, blockOffset, DeltaBlock.HEADER_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(offset - blockOffset)
+                .putInt(endRun - firstRun)
+                .putInt(lanesOffset - longKeysOffset);
         return offset;
     }
 

@@ -1,6 +1,5 @@
 package io.cinder.storage.view;
 
-import io.cinder.core.batch.Words;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
@@ -15,23 +14,19 @@ import java.util.stream.IntStream;
 
 /// Divides the columns of a materialized view for its deltas, which are never stored. Immutable.
 ///
-///     Delta := Run*                                           (so deltas can be concatenated)
-///     Run   := hash:int64 length:int32 Key Row*               (little-endian; the length of what follows it)
-///     Row   := Key Word{wordCount}
-///     Key   := length:Word Value*
+///     Delta := Block*                                         (so deltas can be concatenated; see [DeltaBlock])
+///     Key   := Value*
 ///     Value := isNull:int8? (zigzag varint | high:varint low:varint | length:varint byte*)
-///     Word  := 1 to 8 bytes: a signed value shifted left by 3 bits, plus the count of further bytes
 ///
-/// The key of a run has the *prefix columns*: those of the hash and of the partition. Its rows form part of a *slice*.
-/// The words of a row are its counts and sums. A wide sum has three words of [#LIMB_BITS] bits, which need no carry.
+/// A block has *runs* of rows. The key of a run has the *prefix columns*: those of the hash and of the partition. Its
+/// rows form part of a *slice*. The words of a row are its counts and sums. A wide sum has three words of [#LIMB_BITS]
+/// bits, which need no carry.
 ///
 /// The key of a row has all other columns. Those include minima, maxima and sketches, so rows that differ in them stay
 /// apart, and adding a delta can always be undone.
 final class DeltaLayout {
     static final int LIMB_BITS = 44;
     static final int LIMB_COUNT = 3;
-
-    static final int RUN_HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
     /// Kernels read and write whole words this far past the end of a delta.
     static final int PADDING_BYTES = 32;
@@ -99,23 +94,6 @@ final class DeltaLayout {
     /// Returns whether the view has only counts and sums, so that a slice has one row per group.
     boolean isAdditive() {
         return sumColumns.length == schema.getMergeRule().functionsByColumnId().size();
-    }
-
-    /// Writes a value below 2^60 in magnitude, and returns the next offset.
-    static int writeWord(byte[] bytes, int offset, long value) {
-        int furtherByteCount = (Long.SIZE + 3 - Long.numberOfLeadingZeros(value ^ (value >> 63))) >> 3;
-        Words.writeWord(bytes, offset, value << 3 | furtherByteCount);
-        return offset + 1 + furtherByteCount;
-    }
-
-    /// @param bits the eight bytes at the start of a word
-    static long decodeWord(long bits) {
-        int unusedBitCount = Long.SIZE - Byte.SIZE * getWordLength(bits);
-        return bits << unusedBitCount >> (unusedBitCount + 3);
-    }
-
-    static int getWordLength(long bits) {
-        return ((int) bits & 7) + 1;
     }
 
     static CinderException createOverflow() {

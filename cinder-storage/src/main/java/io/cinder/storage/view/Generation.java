@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /// then undoes that. So a query does not wait for the rows of other slices.
 final class Generation {
     /// A search of this size takes about as long as the rest of a ranking.
-    private static final int MAX_SEARCHED_BACKLOG_BYTES = 2 << 20;
+    private static final int MAX_SEARCHED_BACKLOG_BYTES = 1 << 20;
 
     /// The position after which its commits start.
     final long start;
@@ -111,25 +111,26 @@ final class Generation {
     ///
     /// Throws `VERSION_NOT_AVAILABLE` if a later delta is forgotten.
     <T extends @Nullable Object> T readSlices(long position, LongPredicate filter, Function<SliceMap, T> reader) {
-        Map<Long, List<ByteBuffer>> runsByPosition = new HashMap<>();
-        Function<Map.Entry<Long, ByteBuffer>, List<ByteBuffer>> selectRuns = delta ->
-                runsByPosition.computeIfAbsent(delta.getKey(), _ -> SliceMap.selectRuns(delta.getValue(), filter));
+        Map<Long, List<DeltaBlock>> blocksByPosition = new HashMap<>();
+        Function<Map.Entry<Long, ByteBuffer>, List<DeltaBlock>> selectBlocks =
+                delta -> blocksByPosition.computeIfAbsent(
+                        delta.getKey(), _ -> DeltaBlock.selectBlocks(delta.getValue(), filter));
         limitBacklog(position);
         // Most of the search needs no lock.
         for (Map.Entry<Long, ByteBuffer> delta : listDeltasTo(position).entrySet()) {
-            var _ = selectRuns.apply(delta);
+            var _ = selectBlocks.apply(delta);
         }
         return inspectSlices(_ -> {
             int sign = position < appliedPosition ? -1 : 1;
-            List<ByteBuffer> deltas = new ArrayList<>();
-            listDeltasTo(position).entrySet().forEach(delta -> deltas.addAll(selectRuns.apply(delta)));
+            List<DeltaBlock> blocks = new ArrayList<>();
+            listDeltasTo(position).entrySet().forEach(delta -> blocks.addAll(selectBlocks.apply(delta)));
             checkReadable(position);
-            deltas.forEach(delta -> addDelta(delta, sign));
+            addBlocks(blocks, filter, sign);
             checkReadable(Long.MAX_VALUE);
             try {
                 return reader.apply(slices);
             } finally {
-                deltas.forEach(delta -> addDelta(delta, -sign));
+                addBlocks(blocks, filter, -sign);
             }
         });
     }
@@ -145,7 +146,7 @@ final class Generation {
         if (next == null || next.getKey() > maxPosition) {
             return false;
         }
-        addDelta(next.getValue(), 1);
+        addBlocks(DeltaBlock.listBlocks(next.getValue()), null, 1);
         appliedPosition = next.getKey();
         sizeBytes = slices.getSizeBytes();
         return true;
@@ -159,11 +160,13 @@ final class Generation {
         }
     }
 
-    private void addDelta(ByteBuffer delta, int sign) {
+    private void addBlocks(List<DeltaBlock> blocks, @Nullable LongPredicate filter, int sign) {
         try {
-            slices.addDelta(delta, sign);
+            for (DeltaBlock block : blocks) {
+                slices.addBlock(block, filter, sign);
+            }
         } catch (CinderException _) {
-            // A total has overflowed, or the totals are too many. A repair from the base rows has neither limit.
+            // A total has overflowed, or the totals are too many. A flush from the base rows has neither limit.
             isInvalid = true;
         }
     }

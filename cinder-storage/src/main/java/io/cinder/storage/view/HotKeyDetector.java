@@ -8,22 +8,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/// Finds the values of the hash columns that have too many rows for one replica, from samples of its deltas. It belongs
-/// to the event loop.
+/// Finds the values of the hash columns that have too many rows for one replica. It belongs to the event loop.
 final class HotKeyDetector {
-    /// Receiving and adding this much takes about a twentieth of a processor.
-    private static final long MAX_BYTES_PER_SECOND = 5 << 20;
+    /// Receiving and adding so many takes about a thirtieth of a processor.
+    private static final long MAX_ROWS_PER_SECOND = 300_000;
 
-    /// A spread leaves each tablet this part of the limit, so that the noise of the samples does not repeat it.
+    /// A spread leaves each tablet this part of the limit, so that variations of the rate do not repeat it.
     private static final double TARGET_FRACTION = 0.6;
 
-    /// A tablet has the share of a spread value in only some of its deltas, so the samples must be many.
-    private static final int DELTAS_PER_SAMPLE = 2;
+    private final Map<Long, Long> rowCountsByHash = new LinkedHashMap<>();
 
-    private final Map<Long, Long> sampledBytesByHash = new LinkedHashMap<>();
-    private long sampledBytes;
-    private long totalBytes;
-    private long deltaCount;
     private long minTransactionId = Long.MAX_VALUE;
     private long startNanos;
 
@@ -32,32 +26,24 @@ final class HotKeyDetector {
     }
 
     void recordDelta(ByteBuffer delta, TransactionId transactionId) {
-        totalBytes += delta.remaining();
-        // A slow tablet takes no sample.
-        if (totalBytes > MAX_BYTES_PER_SECOND / 2 && deltaCount++ % DELTAS_PER_SAMPLE == 0) {
-            sampledBytes += delta.remaining();
-            minTransactionId = Math.min(minTransactionId, transactionId.value());
-            SliceMap.selectRuns(delta, _ -> true)
-                    .forEach(
-                            run -> sampledBytesByHash.merge(SliceMap.readHash(run), (long) run.remaining(), Long::sum));
+        minTransactionId = Math.min(minTransactionId, transactionId.value());
+        for (DeltaBlock block : DeltaBlock.listBlocks(delta)) {
+            // The encoder gives each long run a block of its own.
+            if (block.getRunCount() == 1) {
+                rowCountsByHash.merge(block.getHash(0), (long) block.getStartRow(1), Long::sum);
+            }
         }
     }
 
     /// Returns a report for each hash that has exceeded the limit since the last call.
     List<SpreadViewKey> takeReports(TabletId tabletId, long nowNanos) {
-        double bytesPerSecond = (double) totalBytes / Math.max(1, (double) (nowNanos - startNanos) / 1e9);
-        double maxSampledBytes = (double) sampledBytes * MAX_BYTES_PER_SECOND / bytesPerSecond;
-        List<SpreadViewKey> reports = sampledBytesByHash.entrySet().stream()
-                .filter(entry -> entry.getValue() > maxSampledBytes)
+        double maxRowCount = MAX_ROWS_PER_SECOND * Math.max(1, (double) (nowNanos - startNanos) / 1e9);
+        List<SpreadViewKey> reports = rowCountsByHash.entrySet().stream()
+                .filter(entry -> entry.getValue() > maxRowCount)
                 .map(entry -> new SpreadViewKey(
-                        tabletId,
-                        entry.getKey(),
-                        entry.getValue() / (TARGET_FRACTION * maxSampledBytes),
-                        minTransactionId))
+                        tabletId, entry.getKey(), entry.getValue() / (TARGET_FRACTION * maxRowCount), minTransactionId))
                 .toList();
-        sampledBytesByHash.clear();
-        sampledBytes = 0;
-        totalBytes = 0;
+        rowCountsByHash.clear();
         minTransactionId = Long.MAX_VALUE;
         startNanos = nowNanos;
         return reports;

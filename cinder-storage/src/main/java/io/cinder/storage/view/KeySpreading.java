@@ -38,8 +38,19 @@ public final class KeySpreading {
             consumer.accept(delta, bucket);
             return;
         }
-        for (ByteBuffer run : SliceMap.selectRuns(delta, _ -> true)) {
-            consumer.accept(run, bucketsByHash.getOrDefault(SliceMap.readHash(run), bucket));
+        for (DeltaBlock block : DeltaBlock.listBlocks(delta)) {
+            var targets = new BitSet();
+            for (int run = 0; run < block.getRunCount(); run++) {
+                targets.set(bucketsByHash.getOrDefault(block.getHash(run), bucket));
+            }
+            for (int next = targets.nextSetBit(0); next >= 0; next = targets.nextSetBit(next + 1)) {
+                int target = next;
+                consumer.accept(
+                        targets.cardinality() == 1
+                                ? block.toDelta()
+                                : block.copyRuns(hash -> bucketsByHash.getOrDefault(hash, bucket) == target),
+                        target);
+            }
         }
     }
 }

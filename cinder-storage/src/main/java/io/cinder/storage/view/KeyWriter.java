@@ -23,6 +23,9 @@ final class KeyWriter {
     private byte[] bytes = new byte[0];
     private int[] starts = new int[0];
     private int[] ends = new int[0];
+    private long[] firstWords = new long[0];
+    private long[] secondWords = new long[0];
+    private boolean hasLongKeys;
 
     /// Encodes the keys of the first `count` of `rows`.
     void encodeKeys(TableSchema schema, ColumnBatch batch, int[] columns, int[] rows, int count) {
@@ -43,19 +46,36 @@ final class KeyWriter {
                 }
             }
         }
+        readWords(count);
     }
 
-    /// Returns a bound on the total size of the keys from `startIndex` to before `endIndex`, without their lengths.
+    /// Returns a bound on what [#writeLongKeys] and [#writeLanes] write.
     int getMaxSizeBytes(int startIndex, int endIndex) {
-        return ends[endIndex - 1] - starts[startIndex];
+        return ends[endIndex - 1]
+                - starts[startIndex]
+                + Slice.KEY_WORD_COUNT * BitLane.getMaxSizeBytes(endIndex - startIndex);
     }
 
-    /// Writes a key with its length to a padded array, and returns the next offset.
-    int writeKey(int index, byte[] output, int startOffset) {
-        int length = ends[index] - starts[index];
-        int offset = DeltaLayout.writeWord(output, startOffset, length);
-        Words.copyPadded(bytes, starts[index], output, offset, length);
-        return offset + length;
+    /// Writes the long keys from `startIndex` to before `endIndex` to the block at `blockOffset`, and returns the
+    /// next offset.
+    int writeLongKeys(int startIndex, int endIndex, byte[] output, int blockOffset, int startOffset) {
+        int offset = startOffset;
+        for (int index = startIndex; hasLongKeys && index < endIndex; index++) {
+            int length = ends[index] - starts[index];
+            if (length > Slice.MAX_INLINE_KEY_BYTES) {
+                System.arraycopy(bytes, starts[index], output, offset, length);
+                firstWords[index] = (long) length << Integer.SIZE | (offset - blockOffset);
+                secondWords[index] = Slice.LONG_KEY_TAG;
+                offset += length;
+            }
+        }
+        return offset;
+    }
+
+    /// Follows [#writeLongKeys], and returns the next offset.
+    int writeLanes(int startIndex, int endIndex, byte[] output, int startOffset) {
+        int offset = BitLane.writeLane(firstWords, startIndex, endIndex, output, startOffset);
+        return BitLane.writeLane(secondWords, startIndex, endIndex, output, offset);
     }
 
     void trimBuffer() {
@@ -68,12 +88,18 @@ final class KeyWriter {
         if (starts.length < count) {
             starts = new int[count];
             ends = new int[count];
+            firstWords = new long[count];
+            secondWords = new long[count];
         }
         Arrays.fill(ends, 0, count, MAX_FIXED_VALUE_BYTES * columns.length);
         for (int column : columns) {
             if (batch.getVector(column) instanceof StringVector strings) {
+                int[] offsets = strings.getDictionary().getOffsets();
+                int[] codes = strings.getCodes();
+                boolean[] nulls = strings.getNulls();
                 for (int index = 0; index < count; index++) {
-                    ends[index] += strings.getStringLength(rows[index]);
+                    int code = nulls[rows[index]] ? -1 : codes[rows[index]];
+                    ends[index] += code < 0 ? 0 : offsets[code + 1] - offsets[code];
                 }
             }
         }
@@ -93,6 +119,23 @@ final class KeyWriter {
         }
     }
 
+    /// Gives each short key the form of [Slice].
+    private void readWords(int count) {
+        byte[] keys = bytes;
+        int lengthBits = 0;
+        for (int index = 0; index < count; index++) {
+            int start = starts[index];
+            int length = ends[index] - start;
+            long mask = ~(-1L << (Byte.SIZE * length));
+            long isTwoWords = (Long.BYTES - 1L - length) >> 63;
+            firstWords[index] = Words.readWord(keys, start) & (mask | isTwoWords);
+            secondWords[index] =
+                    (Words.readWord(keys, start + Long.BYTES) & mask & isTwoWords) | (length + 1L) << Slice.TAG_SHIFT;
+            lengthBits |= length;
+        }
+        hasLongKeys = lengthBits > Slice.MAX_INLINE_KEY_BYTES;
+    }
+
     private void appendNumbers(long[] values, boolean[] nulls, int[] rows, int count) {
         for (int index = 0; index < count; index++) {
             if (!nulls[rows[index]]) {
@@ -110,8 +153,16 @@ final class KeyWriter {
             if (!nulls[rows[index]]) {
                 int code = codes[rows[index]];
                 int length = offsets[code + 1] - offsets[code];
-                int offset = writeVarint(bytes, ends[index], length);
-                Words.copyPadded(source, offsets[code], bytes, offset, length);
+                int offset = ends[index];
+                // Servers inline neither call of the general case.
+                if (length <= 2 * Long.BYTES) {
+                    bytes[offset++] = (byte) (length << 1);
+                    Words.writeWord(bytes, offset, Words.readWord(source, offsets[code]));
+                    Words.writeWord(bytes, offset + Long.BYTES, Words.readWord(source, offsets[code] + Long.BYTES));
+                } else {
+                    offset = writeVarint(bytes, offset, length);
+                    System.arraycopy(source, offsets[code], bytes, offset, length);
+                }
                 ends[index] = offset + length;
             }
         }

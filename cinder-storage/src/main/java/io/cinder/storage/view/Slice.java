@@ -14,6 +14,7 @@ import java.util.List;
 final class Slice {
     static final int KEY_WORD_COUNT = 2;
 
+    static final int MAX_INLINE_KEY_BYTES = KEY_WORD_COUNT * Long.BYTES - 1;
     static final int TAG_SHIFT = 56;
     static final long LONG_KEY_TAG = 0x7FL << TAG_SHIFT;
     private static final int MIN_CAPACITY = 3;
@@ -28,9 +29,6 @@ final class Slice {
     final long hash;
     final byte[] prefix;
     final int stride;
-
-    /// A short prefix with its length, or the hash of a longer one. Only a [SliceMap] uses it.
-    long prefixDigest;
 
     private final List<byte[]> longKeys = new ArrayList<>();
     private long[] slots;

@@ -22,6 +22,7 @@ import io.cinder.protocol.metadata.ViewSnapshot;
 import io.cinder.protocol.metadata.ViewSpread;
 import io.cinder.protocol.view.SpreadViewKey;
 import io.cinder.storage.segment.BucketFunction;
+import io.cinder.storage.segment.EncodedSegment;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -39,6 +40,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,7 +141,7 @@ class GenerationTest {
                 new DeltaEncoder().encodeBatch(SCHEMA, rows).getFirst().bytes();
         var detector = new HotKeyDetector(0);
         for (int second = 1; second <= 2; second++) {
-            for (int count = 0; count < (7 << 20) * second / delta.remaining(); count++) {
+            for (int count = 0; count < 40 * second; count++) {
                 detector.recordDelta(delta, new TransactionId(7));
             }
             assertThat(detector.takeReports(
@@ -159,11 +161,52 @@ class GenerationTest {
                     .routeDelta(
                             delta,
                             homeBucket,
-                            (run, bucket) ->
-                                    bucketsByIsSpread.put(isApplied && SliceMap.readHash(run) == hotHash, bucket));
+                            (part, bucket) -> DeltaBlock.listBlocks(part)
+                                    .forEach(block -> IntStream.range(0, block.getRunCount())
+                                            .filter(run -> !block.isSkipped(run))
+                                            .forEach(run -> bucketsByIsSpread.put(
+                                                    isApplied && block.getHash(run) == hotHash, bucket))));
         }
         assertThat(bucketsByIsSpread.get(false)).containsExactly(homeBucket);
         assertThat(bucketsByIsSpread.get(true)).hasSameElementsAs(buckets);
+    }
+
+    /// The first store exceeds the rows of one block, and the others share blocks with it or have long prefixes.
+    @ParameterizedTest
+    @ValueSource(ints = {3, 300, 100_000})
+    void keepsAllRowsOfSpreadDelta(int rowCount) {
+        TableSchema schema = new TableSchema(1, SCHEMA.columns(), List.of(1, 0), List.of(1), 4, null)
+                .withMergeRule(SCHEMA.getMergeRule());
+        var random = new Random(rowCount);
+        ColumnBatch rows = ColumnBatch.create(schema.getColumnTypes(), 0);
+        for (int row = 0; row < rowCount; row++) {
+            int store = row < rowCount / 2 ? 0 : random.nextInt(40);
+            rows.addRow(List.of(
+                    random.nextLong() >> random.nextInt(64),
+                    "s".repeat(store),
+                    1L,
+                    BigDecimal.valueOf(random.nextInt())));
+        }
+        List<ViewSpread> spreads = Stream.of("", "s".repeat(20))
+                .map(store -> BucketFunction.computeHash(List.of(DataType.STRING), List.of(store)))
+                .map(hash -> new ViewSpread(hash, 0, List.of((BucketFunction.scaleHash(hash, 4) + 1) % 4)))
+                .toList();
+        var slices = new SliceMap(new DeltaLayout(schema), Long.MAX_VALUE);
+
+        for (EncodedSegment delta : new DeltaEncoder().encodeBatch(schema, rows)) {
+            new KeySpreading(spreads, 4, 1)
+                    .routeDelta(
+                            delta.bytes(),
+                            delta.bucketIndex(),
+                            (part, _) -> DeltaBlock.listBlocks(SliceMap.padDelta(part))
+                                    .forEach(block -> slices.addBlock(block, null, 1)));
+        }
+
+        Iterator<Slice> added = slices.getHashes().stream()
+                .flatMap(hash -> slices.getSlices(hash).stream())
+                .iterator();
+        assertThat(sumRows(new SliceDecoder(new DeltaLayout(schema), added, 1_000)))
+                .isEqualTo(sumRows(List.of(rows).iterator()));
     }
 
     @Test
