@@ -10,6 +10,7 @@ import io.cinder.coordinator.catalog.RecycleBin;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletVersions;
 import io.cinder.coordinator.correction.EarlierSnapshotReader;
+import io.cinder.coordinator.correction.KeyConflicts;
 import io.cinder.coordinator.correction.KeyHistory;
 import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.correction.VersionHistory;
@@ -132,6 +133,7 @@ record ClusterState(
         committer.addCondition(new LayoutCondition(catalog, tablets));
         committer.addCondition(new TableNameCondition(catalog));
         committer.addCondition(overwrites);
+        new KeyConflicts(store, tablets).registerChecks(committer);
         handlers.addCommand(CommitTransaction.class, committer::commitTransaction);
 
         TableSuccessions successions = labels.getBackups().getSuccessions();

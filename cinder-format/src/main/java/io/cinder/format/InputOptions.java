@@ -68,7 +68,12 @@ public record InputOptions(
 
     /// Returns the options of an input of [InputFormat#BATCHES] whose columns have the given names.
     public static InputOptions ofBatches(List<String> fieldNames) {
-        return new InputOptionsParser(new OptionReader(Map.of()), InputDialect.NATIVE).createBatchOptions(fieldNames);
+        return ofBatches(fieldNames, Map.of());
+    }
+
+    /// @param options those of [ChangeOptions]
+    public static InputOptions ofBatches(List<String> fieldNames, Map<String, String> options) {
+        return new InputOptionsParser(new OptionReader(options), InputDialect.NATIVE).createBatchOptions(fieldNames);
     }
 
     /// Returns the normalized names that [#parse] ignores.
@@ -80,6 +85,18 @@ public record InputOptions(
 
     /// Unlike the `columns` option, this keeps the `hiddenFieldNames`.
     public InputOptions withFieldNames(List<String> names) {
+        return copyOptions(names, changes);
+    }
+
+    /// Returns the options with which the same input sets only the columns `names`.
+    public InputOptions toPartialUpdate(List<String> names) {
+        return copyOptions(
+                names,
+                new ChangeOptions(
+                        changes.mergeType(), changes.deleteCondition(), changes.sequenceColumnName(), null, true));
+    }
+
+    private InputOptions copyOptions(List<String> names, ChangeOptions newChanges) {
         return new InputOptions(
                 format,
                 compression,
@@ -102,7 +119,7 @@ public record InputOptions(
                 skipUnknownKeys,
                 valueSyntax,
                 timeZone,
-                changes,
+                newChanges,
                 childTables);
     }
 
@@ -152,6 +169,7 @@ public record InputOptions(
         String deleteCondition = changes.deleteCondition();
         appendOption(form, "delete", deleteCondition == null ? null : normalizeExpression.apply(deleteCondition), null);
         appendOption(form, "sequence_column", changes.sequenceColumnName(), null);
+        appendOption(form, "partial", changes.isPartial(), false);
         partitionNames.forEach(name -> appendOption(form, "partition", name, null));
         jsonPaths.forEach(path -> appendOption(form, "jsonpath", path.getCanonicalForm(), null));
         appendOption(form, "json_root", jsonRoot.getCanonicalForm(), "$");

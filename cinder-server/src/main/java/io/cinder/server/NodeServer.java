@@ -37,7 +37,7 @@ import io.cinder.server.http.HttpServer;
 import io.cinder.server.http.Router;
 import io.cinder.server.insert.CreateTableAsExecutor;
 import io.cinder.server.insert.InsertExecutor;
-import io.cinder.server.insert.KeyDeleter;
+import io.cinder.server.insert.KeyChanger;
 import io.cinder.server.mysql.MysqlServer;
 import io.cinder.server.push.DerivedLabelRoutes;
 import io.cinder.server.push.DiscoveryRoutes;
@@ -252,7 +252,7 @@ public final class NodeServer {
         statements.registerFamily(InsertParser::parseStatement, inserts);
         statements.registerFamily(
                 CorrectionStatement::parseStatement,
-                new CorrectionExecutor(queries, pushes, new KeyDeleter(queries, inserts, pushes), node));
+                new CorrectionExecutor(queries, pushes, new KeyChanger(queries, inserts, pushes), node));
         statements.registerFamily(BackupStatement::parseStatement, new BackupExecutor(fileSources, cipher));
         var history = new LoadHistory(node, process.authenticator);
         statements.registerFamily(ShowTransactionStatement::parseStatement, history);

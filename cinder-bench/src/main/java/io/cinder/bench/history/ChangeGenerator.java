@@ -16,7 +16,10 @@ import java.util.random.RandomGenerator;
 /// @param laneCount revisions tie only between batches whose indexes are equal modulo this number. Such batches must
 ///     not
 ///     overlap, because commits that share a log index have no observable order.
-public record ChangeGenerator(long seed, long firstKey, int keyCount, int batchRowCount, int laneCount) {
+/// @param partialPeriod every batch with a multiple of this index is a partial update of the amount; 0 for none. Such a
+///     batch must not overlap any other.
+public record ChangeGenerator(
+        long seed, long firstKey, int keyCount, int batchRowCount, int laneCount, int partialPeriod) {
     public static final String COLUMNS = "id, revision, amount, store_id, status, reference";
 
     /// The amount of a deletion.
@@ -48,17 +51,26 @@ public record ChangeGenerator(long seed, long firstKey, int keyCount, int batchR
     }
 
     /// Appends the values of [#COLUMNS] as CSV.
-    static StringBuilder appendRow(StringBuilder csv, long key, int revision, int amount) {
+    ///
+    /// @param wholeAmount that of the key's last whole row, from which the other values follow
+    static StringBuilder appendRow(StringBuilder csv, long key, int revision, int amount, int wholeAmount) {
         csv.append(key).append(',').append(revision).append(',');
+        if (amount != DELETED && wholeAmount == DELETED) {
+            return csv.append(amount).append(",0,null,null");
+        }
         return amount == DELETED
                 ? csv.append(",,,")
                 : csv.append(amount)
                         .append(',')
                         .append(key % STORE_COUNT)
                         .append(',')
-                        .append(STATUSES.get(amount % STATUSES.size()))
+                        .append(STATUSES.get(wholeAmount % STATUSES.size()))
                         .append(',')
-                        .append(Long.toHexString(amount * KEY_STRIDE));
+                        .append(Long.toHexString(wholeAmount * KEY_STRIDE));
+    }
+
+    public boolean isPartial(int batchIndex) {
+        return partialPeriod > 0 && batchIndex >= 0 && batchIndex % partialPeriod == 0;
     }
 
     public int countPreloadBatches() {
@@ -92,14 +104,17 @@ public record ChangeGenerator(long seed, long firstKey, int keyCount, int batchR
         var csv = new StringBuilder();
         visitChanges(
                 batchIndex,
-                (keyIndex, revision, amount) -> appendRow(csv, firstKey + keyIndex, revision, amount)
+                (keyIndex, revision, amount) -> appendRow(csv, firstKey + keyIndex, revision, amount, amount)
                         .append(amount == DELETED ? ",1\n" : ",0\n"));
-        return RawRequest.ofPush(
-                        database,
-                        table,
-                        formatLabel(batchIndex),
-                        ByteBuffer.wrap(csv.toString().getBytes(UTF_8)))
-                .withHeader("columns", COLUMNS + ", __op");
+        RawRequest push = RawRequest.ofPush(
+                database,
+                table,
+                formatLabel(batchIndex),
+                ByteBuffer.wrap(csv.toString().getBytes(UTF_8)));
+        return isPartial(batchIndex)
+                ? push.withHeader("columns", "id, revision, amount, skipped_1, skipped_2, skipped_3, __op")
+                        .withHeader("partial_columns", "true")
+                : push.withHeader("columns", COLUMNS + ", __op");
     }
 
     public String formatLabel(int batchIndex) {

@@ -141,7 +141,8 @@ public final class KeysCommand extends BaseCommand {
                     clientIndex * ownKeyCount,
                     (int) ownKeyCount,
                     batchRowCount,
-                    ChangeGenerator.MAX_REVISION_LAG);
+                    ChangeGenerator.MAX_REVISION_LAG,
+                    /* partialPeriod= */ 0);
             var client = new KeyClient(database, generator, requestTimeout);
             preloadKeys(generator, client, database, monitor);
             runChanges(client, database, monitor);

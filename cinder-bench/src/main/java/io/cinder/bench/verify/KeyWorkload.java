@@ -13,12 +13,16 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/// Concurrent writers of upserts and deletes for a few keys, one client that reverts their loads, and readers of all
+/// Concurrent writers of upserts, partial updates and deletes for a few keys, one client that reverts their loads, and
+/// readers of all
 /// rows on every replica, at current and earlier snapshots.
 ///
 /// The model needs the outcome of every write, so a write is retried until it succeeds, also after the run has ended.
@@ -27,6 +31,7 @@ final class KeyWorkload implements Workload {
     private static final int KEY_COUNT = 40;
     private static final int BATCH_ROW_COUNT = 12;
     private static final int WRITER_COUNT = 3;
+    private static final int PARTIAL_PERIOD = 5;
     private static final int MAX_IDLE_MILLIS = 300;
     private static final int MAX_REVERT_IDLE_MILLIS = 2_000;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -34,6 +39,9 @@ final class KeyWorkload implements Workload {
 
     private final VerifyContext context;
     private final AtomicInteger lastBatchIndex = new AtomicInteger();
+
+    /// What a partial update inherits depends on the order of the commits, which one log index hides.
+    private final ReadWriteLock orderLock = new ReentrantReadWriteLock(/* fair= */ true);
 
     /// The acknowledged writes.
     private final List<KeyWrite> writes = new CopyOnWriteArrayList<>();
@@ -48,7 +56,8 @@ final class KeyWorkload implements Workload {
                 RawRequest.ofSql(
                         VerifyBatch.DATABASE, ChangeGenerator.formatCreateTable(TABLE, 2, ReadWorkload.REPLICA_COUNT)),
                 random);
-        var generator = new ChangeGenerator(random.nextLong(), 0, KEY_COUNT, BATCH_ROW_COUNT, WRITER_COUNT);
+        var generator =
+                new ChangeGenerator(random.nextLong(), 0, KEY_COUNT, BATCH_ROW_COUNT, WRITER_COUNT, PARTIAL_PERIOD);
         for (int index = 0; index < WRITER_COUNT; index++) {
             int lane = index;
             startClient(
@@ -88,6 +97,16 @@ final class KeyWorkload implements Workload {
 
     private void writeBatch(ChangeGenerator generator, int lane, RandomGenerator random) {
         int batchIndex = lastBatchIndex.updateAndGet(last -> last + 1 + Math.floorMod(lane - last - 1, WRITER_COUNT));
+        Lock lock = generator.isPartial(batchIndex) ? orderLock.writeLock() : orderLock.readLock();
+        lock.lock();
+        try {
+            pushBatch(generator, batchIndex, random);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void pushBatch(ChangeGenerator generator, int batchIndex, RandomGenerator random) {
         long startNanos = System.nanoTime();
         long commitIndex = sendUntilSuccess(generator.createPush(VerifyBatch.DATABASE, TABLE, batchIndex), random)
                 .parseJson()

@@ -58,6 +58,7 @@ public enum RecordType {
     DELETED_LOADS(118, KeyValueStore.Keyspace.STATE),
     CLOCK_STEP(130, KeyValueStore.Keyspace.STATE),
     NODE_CLOCKS(134, KeyValueStore.Keyspace.STATE),
+    KEY_CHANGES(140, KeyValueStore.Keyspace.STATE),
     BUCKET_SET(145, KeyValueStore.Keyspace.STATE);
 
     private final byte prefix;

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /// The commit check, on which exactly-once loading rests. Confined to the event loop.
@@ -45,6 +46,7 @@ public final class TransactionCommitter {
     private final Overwrites overwrites;
     private final ViewMaintenance views;
     private final List<CommitCondition> conditions = new ArrayList<>();
+    private final List<BiConsumer<OpenTransaction, List<TabletManifest>>> commitListeners = new ArrayList<>();
 
     public TransactionCommitter(
             StateStore store,
@@ -70,6 +72,11 @@ public final class TransactionCommitter {
     /// Adds a condition for every commit. Conditions are checked in the order in which they were added.
     public void addCondition(CommitCondition condition) {
         conditions.add(condition);
+    }
+
+    /// Adds a listener that runs once the tablets of a commit have their new versions, and may change state.
+    public void addCommitListener(BiConsumer<OpenTransaction, List<TabletManifest>> listener) {
+        commitListeners.add(listener);
     }
 
     public Overwrites getOverwrites() {
@@ -124,6 +131,7 @@ public final class TransactionCommitter {
         List<TabletManifest> manifests = commit.listManifests();
         views.recordCommit(transaction.id(), manifests, commit.viewDeltas());
         bindingRecords.publishCommit(transaction.id(), manifests);
+        commitListeners.forEach(listener -> listener.accept(transaction, manifests));
         // Precedes the label, which would otherwise report its own rows as removed.
         overwrites.replacePartitions(transaction);
         Label label = commit.label();

@@ -14,6 +14,7 @@ public final class KeyTableRules {
     private static final List<String> RESERVED_NAMES = List.of(
             ReplaceColumns.DELETE_FLAG_NAME,
             ReplaceColumns.POSITION_NAME,
+            ReplaceColumns.MASK_NAME,
             DELETE_CONDITION_NAME,
             "__op",
             "__DORIS_DELETE_SIGN__");

@@ -92,6 +92,7 @@ public record TableSchema(
         var allColumns = new ArrayList<>(columns);
         allColumns.add(new Column(firstId, ReplaceColumns.DELETE_FLAG_NAME, DataType.BOOLEAN, false, "false"));
         allColumns.add(new Column(firstId + 1, ReplaceColumns.POSITION_NAME, DataType.BIGINT, false, "0"));
+        allColumns.add(new Column(firstId + 2, ReplaceColumns.MASK_NAME, DataType.STRING, true));
         return new TableSchema(
                 version,
                 allColumns,
@@ -100,7 +101,7 @@ public record TableSchema(
                 bucketCount,
                 partitioning,
                 /* hasSharedTablets= */ false,
-                MergeRule.replace(new ReplaceColumns(sequenceColumnId, firstId, firstId + 1)));
+                MergeRule.replace(new ReplaceColumns(sequenceColumnId, firstId, firstId + 1, firstId + 2)));
     }
 
     /// Returns the columns that statements and loads can name: all but the hidden ones of a key table.

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -121,17 +122,24 @@ final class TabletExporter {
     }
 
     /// In a key table, a version loses rows to later loads and regains others by their reverts, so only a whole tablet
-    /// is reused. At one tablet version, each revert that matters changes the row count of some version.
+    /// is reused. At one tablet version, a revert that matters changes the row count of some version, or the values
+    /// that a partial row inherits.
     private long computeWinnerDigest() {
         var digest = new AtomicLong(task.version());
-        readSegments(
-                listVersions(),
-                selection -> SegmentSelection.readVersions(List.of(selection))
-                        .forEach(entry -> digest.addAndGet(entry.rowCount()
-                                * Hashing.murmur3_128()
-                                        .hashLong(entry.version())
-                                        .asLong())));
-        return digest.get();
+        var hasPartialRows = new AtomicBoolean();
+        readSegments(listVersions(), selection -> {
+            hasPartialRows.compareAndSet(
+                    false, selection.segment().openKeyIndex().hasPartialRows());
+            SegmentSelection.readVersions(List.of(selection))
+                    .forEach(entry -> digest.addAndGet(entry.rowCount()
+                            * Hashing.murmur3_128().hashLong(entry.version()).asLong()));
+        });
+        if (!hasPartialRows.get()) {
+            return digest.get();
+        }
+        // A purge makes the coordinators forget a revert, so their list does not identify those of the snapshot.
+        return digest.get()
+                + Hashing.murmur3_128().hashLong(task.snapshot().logIndex()).asLong();
     }
 
     /// Reads `file` as a restore does, because corruption changes neither its size nor its version.

@@ -105,6 +105,8 @@ public final class FileOptions {
                 ValueSyntax.DEFAULT, Objects.requireNonNullElse(options.timeZone(), table.getTimeZone()));
         TableSchema schema = table.schema()
                 .mapColumns(column -> findPathText(column.name(), uri)
+                        .filter(_ -> !options.changes().isPartial()
+                                || options.fieldNames().stream().anyMatch(column.name()::equalsIgnoreCase))
                         .map(text -> bindDefault(column, text, caster, uri))
                         .orElse(column));
         return new TableDefinition(table.name(), schema, table.replicaCount(), table.properties());

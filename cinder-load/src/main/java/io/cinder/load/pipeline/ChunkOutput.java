@@ -156,7 +156,7 @@ public final class ChunkOutput {
         int columnIndex = schema.getColumnIndex(schema.getReplaceColumns().positionColumnId());
         long[] positions = ((LongVector) batch.getVector(columnIndex)).getValues();
         for (int row = 0; row < batch.getRowCount(); row++) {
-            // The tombstones of a DELETE have negative positions, and keep them.
+            // The rows of a DELETE or UPDATE have negative positions, and keep them.
             positions[row] = positions[row] < 0 ? positions[row] : nextPosition++;
         }
     }

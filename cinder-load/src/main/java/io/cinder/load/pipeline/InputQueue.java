@@ -2,7 +2,6 @@ package io.cinder.load.pipeline;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.Fingerprint;
-import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.load.pipeline.InputPart.Fragment;
 import java.nio.ByteBuffer;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Passes bytes from a producer on any thread to a pipeline on the event loop, without copying them. Thread-safe.
@@ -41,7 +39,7 @@ public final class InputQueue {
     private @Nullable CinderException failure;
     private volatile @Nullable CinderException rowError;
     private volatile @Nullable Fingerprint fingerprint;
-    private volatile @Nullable Set<TabletId> sourceTabletIds;
+    private volatile @Nullable SourceVersions source;
 
     /// @param declaredBytes the size of the input, if it is known
     /// @param onResume tells a paused producer to continue; it runs on the event loop
@@ -62,12 +60,12 @@ public final class InputQueue {
     }
 
     /// States that the rows derive from the versions of these tablets, so that the push must not commit to any other.
-    public void setSourceTablets(Set<TabletId> tabletIds) {
-        sourceTabletIds = tabletIds;
+    public void setSource(SourceVersions versions) {
+        source = versions;
     }
 
-    public Optional<Set<TabletId>> findSourceTablets() {
-        return Optional.ofNullable(sourceTabletIds);
+    public Optional<SourceVersions> findSource() {
+        return Optional.ofNullable(source);
     }
 
     /// Sets the fingerprint that releases before feature level 3 compute, which then replaces the hash of this input.

@@ -6,7 +6,6 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Fingerprint;
-import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
@@ -23,7 +22,6 @@ import io.cinder.protocol.transaction.Markers;
 import io.cinder.storage.segment.EncodedSegment;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -149,10 +147,7 @@ final class OnePhasePush extends Push {
     }
 
     private void commitTransaction(LoadTransaction transaction, Fingerprint fingerprint) {
-        Set<TabletId> sourceIds = body.findSourceTablets().orElse(null);
-        if (sourceIds != null
-                && !transaction.describeParts().tablets().stream()
-                        .allMatch(part -> sourceIds.contains(part.tabletId()))) {
+        if (!body.findSource().map(transaction::applySource).orElse(true)) {
             failPush(new CinderException(
                     ErrorCode.TRANSACTION_ABORTED, "A partition was replaced after the statement had read it"));
             return;

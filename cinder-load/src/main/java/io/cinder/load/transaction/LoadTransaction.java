@@ -9,6 +9,7 @@ import io.cinder.core.id.Fingerprint;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.load.pipeline.SourceVersions;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TableSnapshot;
@@ -134,6 +135,11 @@ public final class LoadTransaction {
         return CompletableFuture.allOf(earlierWrites, createPartitions(lastBatches))
                 .thenCompose(_ -> runRound(lastBatches, /* confirmsParts= */ true))
                 .thenAccept(result -> acknowledgements = result);
+    }
+
+    /// States what the prepared rows of the first table derive from. It returns false if some went to other tablets.
+    public boolean applySource(SourceVersions source) {
+        return routers.firstEntry().getValue().applySource(source);
     }
 
     /// Requires feature level 3.

@@ -3,11 +3,13 @@ package io.cinder.load.transaction;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.replica.Prepare;
+import io.cinder.protocol.transaction.KeyChange;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.storage.segment.EncodedSegment;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// What one transaction has written to one tablet. It belongs to the event loop.
 final class TabletPart {
@@ -16,6 +18,8 @@ final class TabletPart {
     private TabletDescriptor tablet;
     private int segmentCount;
     private long rowCount;
+    private @Nullable KeyChange keyChange;
+    private long readVersion;
 
     TabletPart(TabletDescriptor tablet) {
         this.tablet = tablet;
@@ -28,6 +32,7 @@ final class TabletPart {
         addSources(earlier.sourceNodeIds());
         segmentCount = earlier.manifest().segmentCount();
         rowCount = earlier.manifest().rowCount();
+        keyChange = earlier.manifest().keyChange();
     }
 
     TabletDescriptor getTablet() {
@@ -45,8 +50,13 @@ final class TabletPart {
         return new Prepare.PendingSegment(tablet.id(), segmentCount++, segment.rowCount(), segment.bytes());
     }
 
+    void setKeyChange(KeyChange change, long version) {
+        keyChange = change;
+        readVersion = version;
+    }
+
     TabletManifest getManifest() {
-        return new TabletManifest(tablet.id(), segmentCount, rowCount);
+        return new TabletManifest(tablet.id(), segmentCount, rowCount, 0, 0, keyChange, readVersion);
     }
 
     Prepare.Confirmation createConfirmation() {

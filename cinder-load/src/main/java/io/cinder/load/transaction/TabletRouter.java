@@ -10,6 +10,7 @@ import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.load.pipeline.SourceVersions;
 import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
@@ -19,10 +20,13 @@ import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.CreatePartitions;
+import io.cinder.protocol.transaction.KeyChange;
 import io.cinder.protocol.transaction.TableWrite;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.storage.segment.EncodedSegment;
+import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.SegmentSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -134,6 +138,12 @@ final class TabletRouter {
                     : getBucketTablet(partition, segment.bucketIndex());
             TabletPart part = parts.computeIfAbsent(tablet.id(), _ -> new TabletPart(tablet));
             segmentsByPart.computeIfAbsent(part, _ -> new ArrayList<>(1)).add(part.addSegment(segment));
+            if (getTable().getSchema().isKeyTable()
+                    && Segment.open(SegmentSource.of(segment.bytes()))
+                            .openKeyIndex()
+                            .hasPartialRows()) {
+                part.setKeyChange(KeyChange.PARTIAL_UPDATE, 0);
+            }
         }
         List<TabletWrite> writes = new ArrayList<>();
         for (TabletPart part : confirmsParts ? parts.values() : segmentsByPart.keySet()) {
@@ -170,6 +180,13 @@ final class TabletRouter {
             // It updates the cache from which later transactions take the table.
             Futures.addCallback(context.refreshTable(getTable().id()), context.getScheduler(), _ -> {}, _ -> {});
         }
+    }
+
+    /// Returns false if it has written to a tablet that is not in `source`.
+    boolean applySource(SourceVersions source) {
+        Map<TabletId, Long> versions = source.listVersions();
+        parts.forEach((id, part) -> part.setKeyChange(source.change(), versions.getOrDefault(id, 0L)));
+        return versions.keySet().containsAll(parts.keySet());
     }
 
     void restorePart(TransactionStatus.Part part) {

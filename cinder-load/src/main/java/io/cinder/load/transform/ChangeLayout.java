@@ -27,6 +27,7 @@ import io.cinder.format.value.InvalidValueException;
 import io.cinder.sql.expression.Vectors;
 import io.cinder.sql.statement.SqlTokenizer;
 import io.cinder.sql.statement.TokenCursor;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -55,21 +56,26 @@ final class ChangeLayout {
     private final boolean deletesAllRows;
     private final @Nullable String sequenceFieldName;
 
-    /// Whether the rows are the tombstones of a `DELETE`, whose last field is their position.
+    /// Whether the rows are those of a `DELETE` or `UPDATE`, whose last field is their position.
     private final boolean hasPositions;
 
+    private final PartialColumns partialColumns;
+
     /// Throws if `options` do not fit the table.
-    ChangeLayout(TableSchema schema, InputOptions options, List<Column> extraColumns) {
+    ChangeLayout(TableSchema schema, InputOptions options, List<Column> extraColumns, LocalDateTime currentTime) {
         this.schema = schema;
         visibleColumns = schema.getVisibleColumns();
         hasPositions =
                 options.format() == InputFormat.BATCHES && options.fieldNames().contains(ReplaceColumns.POSITION_NAME);
-        deletesAllRows = hasPositions || options.changes().mergeType() == ChangeOptions.MergeType.DELETE;
+        deletesAllRows = options.changes().mergeType() == ChangeOptions.MergeType.DELETE;
         Set<String> assignedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         options.assignments().forEach(text -> assignedNames.add(new TokenCursor(text).parseIdentifier()));
-        checkSequence(options, assignedNames, extraColumns);
+        Iterable<String> suppliedNames =
+                Iterables.concat(options.fieldNames(), assignedNames, Lists.transform(extraColumns, Column::name));
+        partialColumns = PartialColumns.create(schema, options, suppliedNames, currentTime);
+        checkSequence(options, suppliedNames);
         sequenceFieldName = schema.findSequenceColumn()
-                .filter(column -> column.defaultValue() == null)
+                .filter(column -> column.defaultValue() == null && !partialColumns.isOmitted(column))
                 .map(Column::name)
                 .filter(name -> !assignedNames.contains(name)
                         && extraColumns.stream().map(Column::name).noneMatch(name::equalsIgnoreCase))
@@ -106,11 +112,13 @@ final class ChangeLayout {
                     ErrorCode.UNSUPPORTED,
                     "%s requires a PRIMARY KEY or UNIQUE KEY table"
                             .formatted(
-                                    changes.debezium() != null
-                                            ? "Option envelope"
-                                            : changes.sequenceColumnName() == null
-                                                    ? "Option merge_type=" + changes.mergeType()
-                                                    : "A sequence column or merge_condition"));
+                                    changes.isPartial()
+                                            ? "Option partial_columns=true or partial_update=true"
+                                            : changes.debezium() != null
+                                                    ? "Option envelope"
+                                                    : changes.sequenceColumnName() == null
+                                                            ? "Option merge_type=" + changes.mergeType()
+                                                            : "A sequence column or merge_condition"));
         }
     }
 
@@ -127,7 +135,7 @@ final class ChangeLayout {
                     column.id(),
                     column.name(),
                     column.type(),
-                    column.nullable() || isValue(column),
+                    column.nullable() || isValue(column) || partialColumns.isOmitted(column),
                     column.defaultValue()));
         }
         columns.addAll(flagColumns);
@@ -156,6 +164,9 @@ final class ChangeLayout {
         List<StringVector> keyStrings = new ArrayList<>();
         for (int index = 0; index < visibleColumns.size(); index++) {
             Column column = visibleColumns.get(index);
+            if (partialColumns.isOmitted(column)) {
+                continue;
+            }
             ColumnVector values = inputRows.getVector(index);
             if (values instanceof StringVector strings && !isValue(column)) {
                 keyStrings.add(strings);
@@ -190,11 +201,17 @@ final class ChangeLayout {
         int inputIndex = 0;
         for (Column column : schema.columns()) {
             if (hidden.isHidden(column.id())) {
-                vectors.add(column.id() == hidden.deleteFlagColumnId() ? flags : positions);
+                vectors.add(
+                        column.id() == hidden.maskColumnId()
+                                ? partialColumns.createMasks(flags, rowCount)
+                                : column.id() == hidden.deleteFlagColumnId() ? flags : positions);
                 continue;
             }
             ColumnVector values = inputRows.getVector(inputIndex++);
-            if (tombstoneRows.length > 0 && isValue(column)) {
+            if (partialColumns.isOmitted(column)) {
+                values = ColumnVector.create(column.type(), rowCount);
+                eraseValues(column, values, Vectors.createRange(0, rowCount));
+            } else if (tombstoneRows.length > 0 && isValue(column)) {
                 // An assignment can share its vector with the key, and a caller can transform the same rows again.
                 values = Vectors.gatherValues(values, allRows);
                 eraseValues(column, values, tombstoneRows);
@@ -265,7 +282,7 @@ final class ChangeLayout {
         }
     }
 
-    private void checkSequence(InputOptions options, Set<String> assignedNames, List<Column> extraColumns) {
+    private void checkSequence(InputOptions options, Iterable<String> suppliedNames) {
         Column sequence = schema.findSequenceColumn().orElse(null);
         String statedName = options.changes().sequenceColumnName();
         if (statedName != null && (sequence == null || !sequence.name().equalsIgnoreCase(statedName))) {
@@ -279,10 +296,9 @@ final class ChangeLayout {
                                             : "the sequence column '%s'".formatted(sequence.name()),
                                     ChangeOptions.SEQUENCE_OPTION));
         }
-        if (!options.fieldNames().isEmpty()) {
-            KeyTableRules.checkSequenceSupplied(
-                    schema,
-                    Iterables.concat(options.fieldNames(), assignedNames, Lists.transform(extraColumns, Column::name)));
+        // A partial update inherits the sequence value, unless it asks to be ranked by its own.
+        if (!options.fieldNames().isEmpty() && (!options.changes().isPartial() || statedName != null)) {
+            KeyTableRules.checkSequenceSupplied(schema, suppliedNames);
         }
     }
 

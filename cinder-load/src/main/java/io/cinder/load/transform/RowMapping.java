@@ -49,7 +49,7 @@ public final class RowMapping {
         ZoneId zone = Objects.requireNonNullElse(options.timeZone(), table.getTimeZone());
         LocalDateTime localTime = LocalDateTime.ofInstant(currentTime, zone);
         if (schema.isKeyTable()) {
-            changeLayout = new ChangeLayout(schema, options, extraColumns);
+            changeLayout = new ChangeLayout(schema, options, extraColumns, localTime);
         } else {
             ChangeLayout.checkAppendOnly(options);
             changeLayout = null;

@@ -40,7 +40,8 @@ public enum Feature {
     /// The table property of `ColumnOrder`, and the options of jobs that `JobOptions` lists.
     INPUT_CONTRACTS(FeatureLevel.LEVEL_4, "This input option"),
 
-    /// Schemas with `MergeRule.Kind.REPLACE`, their segments, and the options that load changes by key.
+    /// Schemas with `MergeRule.Kind.REPLACE`, their segments, the options that load changes by key, `KeyChange` in
+    /// manifests, and `KEY_CHANGES` records.
     KEY_TABLES(FeatureLevel.LEVEL_4, "A PRIMARY KEY or UNIQUE KEY table"),
 
     /// View definitions, the coverage and the generations of their partitions, deltas in commits, the messages of

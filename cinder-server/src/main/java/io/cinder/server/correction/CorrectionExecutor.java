@@ -2,7 +2,7 @@ package io.cinder.server.correction;
 
 import io.cinder.load.push.PushService;
 import io.cinder.protocol.node.NodeContext;
-import io.cinder.server.insert.KeyDeleter;
+import io.cinder.server.insert.KeyChanger;
 import io.cinder.server.sql.QueryExecutor;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementExecutor;
@@ -10,8 +10,8 @@ import io.cinder.server.sql.StatementResult;
 import io.cinder.sql.statement.CorrectionStatement;
 import java.util.function.Supplier;
 
-/// Runs [CorrectionStatement]s. Like `TRUNCATE`, they need ADMIN on the table, so a gateway cannot remove rows.
-public record CorrectionExecutor(QueryExecutor queries, PushService pushes, KeyDeleter keyDeleter, NodeContext node)
+/// Runs [CorrectionStatement]s. Like `TRUNCATE`, all but `UPDATE` need ADMIN, so a gateway cannot remove rows.
+public record CorrectionExecutor(QueryExecutor queries, PushService pushes, KeyChanger keyChanger, NodeContext node)
         implements StatementExecutor<CorrectionStatement> {
     @Override
     public StatementResult executeStatement(CorrectionStatement statement, StatementContext context) {
@@ -27,11 +27,12 @@ public record CorrectionExecutor(QueryExecutor queries, PushService pushes, KeyD
                         () -> new LoadReverter(revert.databaseName(), revert.tableName(), context)
                                 .revertMatches(revert));
             case CorrectionStatement.Delete delete ->
-                keyDeleter
+                keyChanger
                         .deleteKeys(delete, context)
                         .orElseGet(() -> new RowDeleter(queries, context)
                                 .deleteRows(
                                         delete, node.environment().wallClock().instant(), pushes));
+            case CorrectionStatement.Update update -> keyChanger.updateKeys(update, context);
             case CorrectionStatement.Purge purge ->
                 runImmediately(context, () -> new TablePurger(node, context).purgeTable(purge.table()));
         };

@@ -80,6 +80,15 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
         Body withRowError(CinderException error) {
             return new Body(options, fragments, error, fingerprint);
         }
+
+        /// Returns the same rows as a partial update of `columns`.
+        Body toPartialUpdate(List<Column> columns) {
+            return new Body(
+                    options.toPartialUpdate(List.copyOf(Lists.transform(columns, Column::name))),
+                    fragments,
+                    rowError,
+                    fingerprint);
+        }
     }
 
     private final PushService pushes;
@@ -129,6 +138,11 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
             ColumnOrder.checkConfirmed(table.definition(), /* hasOptionalFields= */ false);
         }
         List<Column> columns = resolveColumns(statement.columnNames(), schema);
+        boolean isPartial =
+                schema.isKeyTable() && context.getSession().getVariables().isPartialUpdate();
+        if (!isPartial) {
+            KeyTableRules.checkSequenceSupplied(schema, Lists.transform(columns, Column::name));
+        }
         Overwrite overwrite =
                 statement.target() == null ? null : createOverwrite(statement.target(), schema, snapshot, context);
         if (overwrite != null) {
@@ -164,6 +178,7 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
                         .map(fingerprint -> new Body(JSON_OPTIONS, Collections.emptyIterator(), null, fingerprint));
             }
         }
+        body = isPartial ? body.toPartialUpdate(columns) : body;
         Body pushed = rowError == null ? body : body.withRowError(rowError);
         Function<Body, StatementResult> push = sent ->
                 pushBody(databaseName, table.getName(), table.id(), label, overwrite, sent, pushes::startPush, context);
@@ -256,10 +271,14 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
             // It removes rows even if it affects none.
             context.getSession().getTransaction().recordImmediateChange();
         }
-        return describeReport(
-                body.options().fieldNames().contains(ReplaceColumns.POSITION_NAME) ? "DELETE" : "INSERT",
-                label,
-                report);
+        return describeReport(getVerb(body.options()), label, report);
+    }
+
+    private static String getVerb(InputOptions options) {
+        if (!options.fieldNames().contains(ReplaceColumns.POSITION_NAME)) {
+            return "INSERT";
+        }
+        return options.changes().isPartial() ? "UPDATE" : "DELETE";
     }
 
     private static Label createLabel() {
@@ -294,11 +313,7 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
                 throw new CinderException(ErrorCode.INVALID_QUERY, "Column '%s' is listed twice".formatted(name));
             }
         }
-        if (names.isEmpty()) {
-            return schema.getVisibleColumns();
-        }
-        KeyTableRules.checkSequenceSupplied(schema, names);
-        return List.copyOf(columns);
+        return names.isEmpty() ? schema.getVisibleColumns() : List.copyOf(columns);
     }
 
     /// The rows reach the load with this field, as those of a connector do.
@@ -312,13 +327,17 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
     /// Reads the first batch, so that most errors precede the transaction, and a slow aggregate is no stalled upload.
     private static Body openQuery(QueryResult result, List<Column> columns) {
         checkValueCount(result.getColumns().size(), columns.size());
-        return openBatches(result, Lists.transform(columns, Column::name), UnaryOperator.identity(), null);
+        return openBatches(
+                result,
+                InputOptions.ofBatches(List.copyOf(Lists.transform(columns, Column::name))),
+                UnaryOperator.identity(),
+                null);
     }
 
-    /// @param mapper returns a batch with a vector for each of `fieldNames`
+    /// @param mapper returns a batch with a vector for each field of `options`
     static Body openBatches(
             QueryResult result,
-            List<String> fieldNames,
+            InputOptions options,
             UnaryOperator<ColumnBatch> mapper,
             @Nullable Fingerprint fingerprint) {
         Iterator<ColumnBatch> batches = Stream.iterate(
@@ -329,7 +348,7 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
                 .map(mapper)
                 .iterator();
         return new Body(
-                InputOptions.ofBatches(List.copyOf(fieldNames)),
+                options,
                 Iterators.concat(Iterators.transform(
                         batches, batch -> BatchFrame.encodeFrames(batch, StatementPush.FRAGMENT_BYTES))),
                 null,

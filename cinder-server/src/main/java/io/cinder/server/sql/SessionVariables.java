@@ -34,6 +34,7 @@ public final class SessionVariables {
     /// Holds all SQL modes of MySQL at once. A session keeps its values outside any budget.
     private static final int MAX_VALUE_LENGTH = 1024;
 
+    private static final String PARTIAL_UPDATE = "enable_unique_key_partial_update";
     private static final long MAX_TIMEOUT_SECONDS = Duration.ofDays(7).toSeconds();
 
     /// These modes only decide what is an error. Others change how a statement is read, or its rows.
@@ -54,6 +55,7 @@ public final class SessionVariables {
             .put("collation_server", "utf8mb4_bin")
             .put(SqlHints.DYNAMIC_OVERWRITE, 0L)
             .put("enable_materialized_view_rewrite", 1L)
+            .put(PARTIAL_UPDATE, 0L)
             .put("init_connect", "")
             .put("interactive_timeout", 28_800L)
             .put("license", "Apache-2.0")
@@ -166,6 +168,7 @@ public final class SessionVariables {
             case "autocommit",
                     SqlHints.DYNAMIC_OVERWRITE,
                     "enable_materialized_view_rewrite",
+                    PARTIAL_UPDATE,
                     "transaction_read_only" -> {
                 checkArgument(text.matches("(?i)0|1|on|off|true|false"), "expected 0 or 1");
                 yield text.matches("(?i)1|on|true") ? 1L : 0L;
@@ -234,6 +237,11 @@ public final class SessionVariables {
 
     boolean isDynamicOverwrite() {
         return getNumber(SqlHints.DYNAMIC_OVERWRITE) == 1;
+    }
+
+    /// Returns whether an `INSERT` into a key table keeps the columns that it does not list.
+    public boolean isPartialUpdate() {
+        return getNumber(PARTIAL_UPDATE) == 1;
     }
 
     boolean isReadOnly() {

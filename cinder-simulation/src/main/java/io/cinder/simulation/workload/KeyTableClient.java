@@ -11,18 +11,22 @@ import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.format.InputDialect;
 import io.cinder.load.pipeline.InputQueue;
+import io.cinder.load.pipeline.SourceVersions;
 import io.cinder.load.push.PushOptions;
 import io.cinder.load.push.PushOutcome;
+import io.cinder.load.push.PushReport;
 import io.cinder.load.push.PushRequest;
 import io.cinder.protocol.backup.BackupJobStatus;
 import io.cinder.protocol.correction.RevertLoads;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.GetLabelState;
+import io.cinder.server.NodeServices;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.workload.KeyTableModel.Change;
 import io.cinder.simulation.workload.KeyTableModel.Load;
 import io.cinder.simulation.workload.PromiseViolation.Promise;
 import io.cinder.testkit.Simulation;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -36,7 +40,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/// Loads upserts and deletes into its own key table, and reverts, purges, backs up and restores it, one step at a time.
+/// Loads upserts, partial updates and deletes into its own key table, and reverts, purges, backs up and restores it,
+/// one step at a time.
 ///
 /// The invariant: each read returns the [KeyTableModel]'s rows after one of the steps that overlap it, and the same
 /// rows when it is repeated as an earlier snapshot, from any replica.
@@ -45,9 +50,6 @@ final class KeyTableClient {
     private static final int RECENT_LOAD_COUNT = 8;
     private static final Duration PURGE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
-
-    private static final PushOptions OPTIONS =
-            PushOptions.parse(Map.of("timeout", "8", "columns", Payload.COLUMN_NAMES + ",__op"), InputDialect.NATIVE);
 
     private record Backup(String name, List<Load> loads) {}
 
@@ -97,7 +99,7 @@ final class KeyTableClient {
                 CorrectionClient.purgeTable(
                         cluster, table.id(), cluster.drawElement(cluster.getNodes()), PURGE_TIMEOUT);
             case 7 -> unrestoredBackup == null ? startBackup() : restoreBackup(unrestoredBackup);
-            default -> pushLoad(createLoad());
+            default -> pushLoad(cluster, table, createLoad());
         };
         return step.thenRun(history::finishStep);
     }
@@ -139,34 +141,55 @@ final class KeyTableClient {
                     "sku-" + random.nextInt(1 + random.nextInt(skuCount)));
             changes.add(new Change(row, random.nextInt(4) == 0));
         }
-        var load = new Load(new Label("changes-%s-%d".formatted(table.id(), loadId)), changes);
+        KeyTableModel.Columns columns =
+                Workload.isKeyChangeSeed(cluster.getSimulation().getSeed())
+                        ? cluster.drawElement(List.of(KeyTableModel.Columns.values()))
+                        : KeyTableModel.Columns.ALL;
+        var load = new Load(new Label("changes-%s-%d".formatted(table.id(), loadId)), columns, changes);
         loads.add(load);
         history.addState(KeyTableModel.computeRows(loads, hasSequence));
         return load;
     }
 
-    private CompletableFuture<Void> pushLoad(Load load) {
-        var request = new PushRequest(Workload.DATABASE, table.getName(), load.label(), "gateway", OPTIONS);
+    /// Retries until the load has committed.
+    static CompletableFuture<Void> pushLoad(SimulatedCluster cluster, TableDescriptor table, Load load) {
+        PushOptions options = PushOptions.parse(
+                Map.of(
+                        "timeout",
+                        "8",
+                        "columns",
+                        load.columns().fieldNames + ",__op",
+                        "partial_columns",
+                        String.valueOf(load.columns() != KeyTableModel.Columns.ALL)),
+                InputDialect.NATIVE);
+        var request = new PushRequest(Workload.DATABASE, table.getName(), load.label(), "gateway", options);
         String csv = load.changes().stream().map(Change::formatCsv).collect(Collectors.joining());
         return Workload.callRandomNode(
                         cluster,
                         REQUEST_TIMEOUT,
-                        node -> {
-                            InputQueue body = node.pushes().createBody(OptionalLong.empty(), () -> {});
-                            body.addBytes(UTF_8.encode(csv), () -> {});
-                            body.endInput();
-                            return node.pushes().startPush(request, body).thenApply(report -> {
-                                if (report.outcome() instanceof PushOutcome.Failed(CinderException error)) {
-                                    throw error;
-                                }
-                                return report;
-                            });
-                        },
+                        node -> pushBody(node, request, UTF_8.encode(csv), null),
                         failure -> failure.getCode().isRetryable())
                 .thenCompose(report -> report.isPresent()
                         ? CompletableFuture.allOf()
                         : Futures.completeAfter(cluster.getClientScheduler(), cluster.drawDuration(100))
-                                .thenCompose(_ -> pushLoad(load)));
+                                .thenCompose(_ -> pushLoad(cluster, table, load)));
+    }
+
+    /// Runs on the event loop of `node`.
+    static CompletableFuture<PushReport> pushBody(
+            NodeServices node, PushRequest request, ByteBuffer bytes, @Nullable SourceVersions source) {
+        InputQueue body = node.pushes().createBody(OptionalLong.empty(), () -> {});
+        if (source != null) {
+            body.setSource(source);
+        }
+        body.addBytes(bytes, () -> {});
+        body.endInput();
+        return node.pushes().startPush(request, body).thenApply(report -> {
+            if (report.outcome() instanceof PushOutcome.Failed(CinderException error)) {
+                throw error;
+            }
+            return report;
+        });
     }
 
     /// The coordinators refuse a load that has left the history. No read may have seen it reverted then.

@@ -3,9 +3,11 @@ package io.cinder.simulation.workload;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import io.cinder.core.id.Label;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// The rows of a key table, by applying its changes one after the other. It shares no code with storage.
 ///
@@ -18,7 +20,20 @@ final class KeyTableModel {
         }
     }
 
-    record Load(Label label, List<Change> changes) {}
+    /// The value columns that a load sets.
+    enum Columns {
+        ALL(Payload.COLUMN_NAMES),
+        PAYLOAD_ID("payload_id,skipped,sold_on,sku"),
+        ROW_INDEX("skipped,row_index,sold_on,sku");
+
+        final String fieldNames;
+
+        Columns(String fieldNames) {
+            this.fieldNames = fieldNames;
+        }
+    }
+
+    record Load(Label label, Columns columns, List<Change> changes) {}
 
     private KeyTableModel() {}
 
@@ -26,19 +41,40 @@ final class KeyTableModel {
     static Multiset<Payload.Row> computeRows(List<Load> loads, boolean hasSequence) {
         Map<String, Change> latest = new LinkedHashMap<>();
         for (Load load : loads) {
-            for (Change change : load.changes()) {
-                latest.merge(
+            boolean isRanked = hasSequence && load.columns() != Columns.PAYLOAD_ID;
+            for (Change change : load.changes().stream()
+                    .sorted(Comparator.comparingInt(
+                            change -> isRanked ? change.row().rowIndex() : 0))
+                    .toList()) {
+                latest.compute(
                         change.row().soldOn() + " " + change.row().sku(),
-                        change,
-                        (stored, added) -> hasSequence
-                                        && added.row().rowIndex() < stored.row().rowIndex()
+                        (_, stored) -> stored != null
+                                        && isRanked
+                                        && change.row().rowIndex()
+                                                < stored.row().rowIndex()
                                 ? stored
-                                : added);
+                                : completeChange(change, load.columns(), stored, hasSequence));
             }
         }
         return latest.values().stream()
                 .filter(change -> !change.isDelete())
                 .map(Change::row)
                 .collect(ImmutableMultiset.toImmutableMultiset());
+    }
+
+    /// A new row has 0 in an omitted column, but keeps the sequence value of a deletion.
+    private static Change completeChange(Change change, Columns columns, @Nullable Change stored, boolean hasSequence) {
+        Payload.Row row = change.row();
+        long keptId = stored == null || stored.isDelete() ? 0 : stored.row().payloadId();
+        int keptIndex = stored == null || (stored.isDelete() && !hasSequence)
+                ? 0
+                : stored.row().rowIndex();
+        return new Change(
+                new Payload.Row(
+                        columns == Columns.ROW_INDEX ? keptId : row.payloadId(),
+                        columns == Columns.PAYLOAD_ID ? keptIndex : row.rowIndex(),
+                        row.soldOn(),
+                        row.sku()),
+                change.isDelete());
     }
 }

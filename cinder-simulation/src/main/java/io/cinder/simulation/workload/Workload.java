@@ -1,5 +1,6 @@
 package io.cinder.simulation.workload;
 
+import com.google.common.collect.Range;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Futures;
@@ -30,6 +31,9 @@ public final class Workload {
     private static final int SEEDS_PER_RECEIPT_CLIENT = 4;
     private static final int SEEDS_PER_VIEW_CLIENT = 4;
     private static final int SEEDS_PER_KEY_TABLE_CLIENT = 4;
+    /// These seeds always have key tables, with partial updates and `UPDATE` statements.
+    public static final Range<Long> KEY_CHANGE_SEEDS = Range.closedOpen(18_400_000L, 18_500_000L);
+
     private static final int MAX_ROW_COUNT = 40;
     private static final int RECENT_PAYLOAD_COUNT = 20;
     private static final double REPEAT_PROBABILITY = 0.15;
@@ -54,6 +58,7 @@ public final class Workload {
     private Optional<CatalogClient> catalogChanges = Optional.empty();
     private Optional<ReceiptClient> receipts = Optional.empty();
     private Optional<KeyTableClient> keyChanges = Optional.empty();
+    private Optional<KeyCounterClient> keyCounters = Optional.empty();
     private int stopCount;
     private int runningOperationCount;
     private int labelCount;
@@ -74,6 +79,7 @@ public final class Workload {
         this.random = cluster.getSimulation().getRandom();
         this.administrator = new TableAdministrator(cluster, favorsRewrites);
         this.views = cluster.getSimulation().getSeed() % SEEDS_PER_VIEW_CLIENT == 0
+                        && !isKeyChangeSeed(cluster.getSimulation().getSeed())
                 ? Optional.of(new ViewClient(cluster))
                 : Optional.empty();
         this.usesTwoPhases = random.nextInt(3) == 0;
@@ -93,7 +99,10 @@ public final class Workload {
         if (simulation.getSeed() % SEEDS_PER_RECEIPT_CLIENT == 1) {
             receipts = Optional.of(new ReceiptClient(cluster, administrator));
         }
-        if (simulation.getSeed() % SEEDS_PER_KEY_TABLE_CLIENT == 2) {
+        if (isKeyChangeSeed(simulation.getSeed())) {
+            keyCounters = Optional.of(new KeyCounterClient(cluster, administrator));
+        }
+        if (simulation.getSeed() % SEEDS_PER_KEY_TABLE_CLIENT == 2 || keyCounters.isPresent()) {
             keyChanges = Optional.of(new KeyTableClient(cluster, administrator));
         }
         if (topic.isPresent()) {
@@ -134,6 +143,11 @@ public final class Workload {
             repeatOperation(300, client::readRandomSnapshot);
             repeatOperation(300, client::readRandomSnapshot);
         });
+        keyCounters.ifPresent(client -> {
+            repeatOperation(1_000, client::pushPartialUpdate);
+            repeatOperation(200, client::incrementCounter);
+            repeatOperation(200, client::incrementCounter);
+        });
         corrections.ifPresent(client -> {
             repeatOperation(600, client::runRandomStep);
             repeatOperation(600, client::readRandomSnapshot);
@@ -164,6 +178,7 @@ public final class Workload {
         catalogChanges = catalogChanges.map(_ -> new CatalogClient(cluster, administrator));
         receipts = receipts.map(_ -> new ReceiptClient(cluster, administrator));
         keyChanges = keyChanges.map(_ -> new KeyTableClient(cluster, administrator));
+        keyCounters = keyCounters.map(_ -> new KeyCounterClient(cluster, administrator));
         corrections = corrections.map(_ -> createCorrectionClient());
         TableModel kept = administrator.getTables().getFirst().model();
         sentPayloads.removeIf(sent -> !sent.table().getName().equals(kept.getName()));
@@ -267,6 +282,10 @@ public final class Workload {
                     result.complete(Optional.empty());
                 });
         return result;
+    }
+
+    static boolean isKeyChangeSeed(long seed) {
+        return KEY_CHANGE_SEEDS.contains(seed);
     }
 
     static void failSimulation(CinderException failure) {

@@ -3,15 +3,18 @@ package io.cinder.sql.statement;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/// A statement that removes rows.
+/// A statement that removes or changes rows.
 ///
 ///     REVERT LOAD [FROM database] WHERE LABEL = "label" [AND TABLE_NAME = "table"]
 ///     REVERT LOAD [FROM database] WHERE LABEL LIKE "pattern" [AND TABLE_NAME = "table"]
 ///         [AND COMMIT_TIME >= "time"] [AND COMMIT_TIME < "time"]
 ///     DELETE FROM table [WITH LABEL label] WHERE condition
+///     UPDATE table [WITH LABEL label] SET column = expression, ... WHERE condition
 ///     ADMIN PURGE TABLE table
 public sealed interface CorrectionStatement {
     record RevertLabel(
@@ -30,6 +33,11 @@ public sealed interface CorrectionStatement {
 
     record Delete(QualifiedName table, @Nullable Label label, String condition) implements CorrectionStatement {}
 
+    record Update(QualifiedName table, @Nullable Label label, List<Assignment> assignments, String condition)
+            implements CorrectionStatement {}
+
+    record Assignment(String columnName, String expression) {}
+
     record Purge(QualifiedName table) implements CorrectionStatement {}
 
     static Optional<CorrectionStatement> parseStatement(TokenCursor tokens) {
@@ -38,6 +46,9 @@ public sealed interface CorrectionStatement {
         }
         if (tokens.accept("REVERT")) {
             return Optional.of(parseRevert(tokens));
+        }
+        if (tokens.accept("UPDATE")) {
+            return Optional.of(parseUpdate(tokens));
         }
         return tokens.accept("DELETE") ? Optional.of(parseDelete(tokens)) : Optional.empty();
     }
@@ -60,6 +71,32 @@ public sealed interface CorrectionStatement {
 
     private static @Nullable String parseTableName(TokenCursor tokens) {
         return tokens.accept("AND TABLE_NAME =") ? tokens.parseString() : null;
+    }
+
+    private static Update parseUpdate(TokenCursor tokens) {
+        QualifiedName table = tokens.parseQualifiedName();
+        Label label = tokens.accept("WITH LABEL") ? Label.parse(tokens.parseIdentifierOrString()) : null;
+        tokens.refuse("read other tables in subqueries", ",", "JOIN", "INNER", "LEFT");
+        tokens.expect("SET");
+        List<Assignment> assignments = new ArrayList<>();
+        do {
+            QualifiedName column = tokens.parseQualifiedName();
+            if (column.databaseName() != null && !column.databaseName().equalsIgnoreCase(table.name())) {
+                throw new CinderException(
+                        ErrorCode.INVALID_QUERY, "UPDATE cannot set a column of '%s'".formatted(column.databaseName()));
+            }
+            tokens.expect("=");
+            assignments.add(new Assignment(column.name(), tokens.parseExpressionText("WHERE", "FROM")));
+        } while (tokens.accept(","));
+        tokens.refuse("read other tables in subqueries", "FROM");
+        if (tokens.isAtEnd()) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED, "UPDATE is not supported without WHERE: add WHERE TRUE to change every row");
+        }
+        tokens.expect("WHERE");
+        String condition = tokens.parseExpressionText("ORDER BY", "LIMIT");
+        tokens.refuse("UPDATE changes every row that satisfies its condition", "ORDER BY", "LIMIT");
+        return new Update(table, label, assignments, condition);
     }
 
     private static Delete parseDelete(TokenCursor tokens) {

@@ -13,7 +13,6 @@ public final class UnsupportedStatements {
     public static CinderException diagnoseStatement(TokenCursor tokens) {
         tokens.refuse(
                 "INSERT the whole row into a PRIMARY KEY or UNIQUE KEY table; for other tables, use DELETE or REVERT LOAD, then load again",
-                "UPDATE",
                 "REPLACE",
                 "MERGE");
 

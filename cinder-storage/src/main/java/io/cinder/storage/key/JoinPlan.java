@@ -30,14 +30,17 @@ final class JoinPlan {
 
     /// @param versions its effective ones up to the target
     /// @param checkedVersion that of `vector` before the join, or 0 to compare all its rows again
-    record Input(KeySegment segment, VersionSet versions, SupersededRows vector, long checkedVersion) {
+    record Input(KeyView.Source source, VersionSet versions, SupersededRows vector, long checkedVersion) {
+        KeySegment getSegment() {
+            return source.segment();
+        }
         /// Returns whether it has rows that were not compared with the earlier ones.
         boolean hasUncheckedRows() {
             return versions.getMaxVersion() > checkedVersion;
         }
 
         KeyCursor openCursor() {
-            return new KeyCursor(segment, versions);
+            return new KeyCursor(source.segment(), versions, source.completer());
         }
     }
 
@@ -50,7 +53,7 @@ final class JoinPlan {
             VersionSet versions = KeyView.limitVersions(member.source().versions(), targetVersion);
             if (!versions.isEmpty()) {
                 SupersededRows vector = member.vector();
-                inputs.add(new Input(member.source().segment(), versions, vector, vector.getCheckedVersion()));
+                inputs.add(new Input(member.source(), versions, vector, vector.getCheckedVersion()));
             }
         }
         inputs.sort(Comparator.comparingLong(input -> -input.versions().getMaxVersion()));
@@ -61,11 +64,10 @@ final class JoinPlan {
         for (int index = 0; index < inputs.size(); index++) {
             Input input = inputs.get(index);
             if (input.checkedVersion() < maxCheckedVersion
-                    && input.segment().getRowCount() * PROBE_COST_RATIO < newerRowCount) {
-                inputs.set(
-                        index, new Input(input.segment(), input.versions(), input.vector(), /* checkedVersion= */ 0));
+                    && input.getSegment().getRowCount() * PROBE_COST_RATIO < newerRowCount) {
+                inputs.set(index, new Input(input.source(), input.versions(), input.vector(), /* checkedVersion= */ 0));
             }
-            newerRowCount += input.segment().getRowCount();
+            newerRowCount += input.getSegment().getRowCount();
         }
         stopsAtUnmarkedRow = inputs.stream()
                 .allMatch(input -> input.checkedVersion() == inputs.getFirst().checkedVersion());
@@ -103,10 +105,10 @@ final class JoinPlan {
             return List.of();
         }
         Input largest = drivers.stream()
-                .max(Comparator.comparingLong(input -> input.segment().getRowCount()))
+                .max(Comparator.comparingLong(input -> input.getSegment().getRowCount()))
                 .orElseThrow();
         long rowCount = drivers.stream()
-                .mapToLong(input -> input.segment().getRowCount())
+                .mapToLong(input -> input.getSegment().getRowCount())
                 .sum();
         int rangeCount = Math.clamp(rowCount / ROWS_PER_RANGE, 1, MAX_RANGE_COUNT);
         List<KeyJoin> joins = new ArrayList<>();
@@ -114,7 +116,7 @@ final class JoinPlan {
         for (int index = 1; index <= rangeCount; index++) {
             EncodedKey endKey = index == rangeCount
                     ? null
-                    : readKey(largest, largest.segment().getRowCount() * index / rangeCount);
+                    : readKey(largest, largest.getSegment().getRowCount() * index / rangeCount);
             joins.add(new KeyJoin(this, startKey, endKey));
             startKey = endKey;
         }
@@ -131,7 +133,7 @@ final class JoinPlan {
     }
 
     private static EncodedKey readKey(Input input, long rowNumber) {
-        Segment segment = input.segment().getSegment();
+        Segment segment = input.getSegment().getSegment();
         int rowGroupIndex = 0;
         long row = rowNumber;
         while (row >= segment.getRowCount(rowGroupIndex)) {

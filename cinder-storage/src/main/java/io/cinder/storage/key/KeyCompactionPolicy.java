@@ -11,7 +11,8 @@ import java.util.function.Predicate;
 ///
 /// 1. The loads, once they have 16 segments.
 /// 2. Neighbors of similar numbers of live rows, five or more at once, or fewer if they nearly reach the size limit.
-/// 3. The rowset with the largest share of dead rows alone, while they are over 15% of the tablet's.
+/// 3. A rowset with incomplete rows alone, unless it is a load that waits for further ones.
+/// 4. The rowset with the largest share of dead rows alone, while they are over 15% of the tablet's.
 ///
 /// No result exceeds `maxMergeBytes` with its history, because repair copies a rowset as a whole.
 final class KeyCompactionPolicy {
@@ -37,12 +38,14 @@ final class KeyCompactionPolicy {
     /// @param isAvailable false for the rowsets that cannot be inputs, as those of running merges
     /// @param isUrgent whether the number of rowsets delays loads soon
     /// @param limitBytes of the active segments of the inputs
+    /// @param startVersion that of the history, whose erasure waits for the incomplete rows up to it
     record Situation(
             List<RowsetSummary> rowsets,
             Predicate<RowsetSummary> isAvailable,
             boolean isIdle,
             boolean isUrgent,
-            long limitBytes) {}
+            long limitBytes,
+            long startVersion) {}
 
     KeyCompactionPolicy(CompactionConfig config) {
         this.config = config;
@@ -62,7 +65,22 @@ final class KeyCompactionPolicy {
         if (inputs.isEmpty()) {
             inputs = selectNeighbors(runs, situation);
         }
+        if (inputs.isEmpty()) {
+            inputs = selectIncomplete(runs, situation);
+        }
         return inputs.isEmpty() ? selectMostlyDead(runs, situation) : inputs;
+    }
+
+    private static List<RowsetSummary> selectIncomplete(List<List<RowsetSummary>> runs, Situation situation) {
+        return runs.stream()
+                .flatMap(List::stream)
+                .filter(rowset -> rowset.isIncomplete()
+                        && (!rowset.isLoad()
+                                || situation.isIdle()
+                                || rowset.activeRowCount() >= NEGLIGIBLE_ROW_COUNT
+                                || rowset.getRowset().getVersions().getMinVersion() <= situation.startVersion()))
+                .limit(1)
+                .toList();
     }
 
     private static List<List<RowsetSummary>> listAvailableRuns(Situation situation) {

@@ -215,7 +215,8 @@ final class KeyCompactor {
                 summary -> !summary.getRowset().isUnmergeable() && isAvailable(candidate, summary.getRowset()),
                 isIdle,
                 isUrgent,
-                limitBytes));
+                limitBytes,
+                tablet.getKnownStartVersion()));
     }
 
     private void startMerge(Candidate candidate, List<RowsetSummary> summaries) {
@@ -236,7 +237,9 @@ final class KeyCompactor {
             long version = resolution.version();
             KeyView view = tablet.createView(segments.openSegments(version), version, resolution.reverts());
             var rows = KeyRewrites.SplitRows.read(inputs, view);
-            tabletLease.close();
+            if (!view.getCompleter().hasIncompleteRows()) {
+                tabletLease.close();
+            }
             rows.write(output, largeMergeBytes);
             return true;
         });

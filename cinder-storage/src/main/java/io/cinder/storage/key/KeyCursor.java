@@ -2,6 +2,7 @@ package io.cinder.storage.key;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cinder.core.batch.LongVector;
 import io.cinder.storage.segment.EncodedKey;
 import io.cinder.storage.segment.KeyIndex;
 import io.cinder.storage.segment.KeyPage;
@@ -22,6 +23,7 @@ final class KeyCursor {
     private final KeyIndex index;
     private final VersionSet versions;
     private final boolean selectsAllRows;
+    private final @Nullable RowCompleter completer;
 
     private int rowGroupIndex = -1;
     private KeyIndex.@Nullable Directory directory;
@@ -29,14 +31,26 @@ final class KeyCursor {
     private @Nullable KeyPage page;
     private int entryIndex;
 
+    /// Those of a row group whose rows inherit them.
+    private @Nullable LongVector sequences;
+
+    private int sequenceRowGroupIndex = -1;
+
     /// Consecutive pages of the current row group.
     private ByteBuffer window = ByteBuffer.allocate(0);
 
     private int windowStart;
     private int windowEnd;
 
-    /// @param versions those that [#readRank] accepts
+    /// Creates a cursor that reads the stored ranks.
     KeyCursor(KeySegment segment, VersionSet versions) {
+        this(segment, versions, null);
+    }
+
+    /// @param versions those that [#readRank] accepts
+    /// @param completer supplies the inherited sequence values of an incomplete segment
+    KeyCursor(KeySegment segment, VersionSet versions, @Nullable RowCompleter completer) {
+        this.completer = completer;
         this.segment = segment;
         this.versions = versions;
         index = segment.getIndex();
@@ -111,9 +125,13 @@ final class KeyCursor {
     boolean readRank(RowRank target) {
         KeyPage current = requireNonNull(page);
         long version = current.getVersion(entryIndex);
+        if (completer != null && sequenceRowGroupIndex != rowGroupIndex) {
+            sequences = completer.readSequences(segment, rowGroupIndex);
+            sequenceRowGroupIndex = rowGroupIndex;
+        }
         target.setValues(
-                current.hasSequence(entryIndex),
-                current.getSequence(entryIndex),
+                sequences == null ? current.hasSequence(entryIndex) : !sequences.isNull(getRow()),
+                sequences == null ? current.getSequence(entryIndex) : sequences.getValues()[getRow()],
                 version,
                 current.getPosition(entryIndex));
         return selectsAllRows || versions.contains(version);

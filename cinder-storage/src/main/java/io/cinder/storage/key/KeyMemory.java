@@ -6,11 +6,14 @@ import io.cinder.core.memory.MemoryPool;
 ///
 /// @param vectors for [SupersededRows]
 /// @param indexes for the footers, directories and filters of key indexes
-record KeyMemory(MemoryPool vectors, MemoryPool indexes) {
+/// @param completions for the values that incomplete rows inherit
+record KeyMemory(MemoryPool vectors, MemoryPool indexes, MemoryPool completions) {
     static KeyMemory of(MemoryPool pool) {
         long halfBytes = pool.getLimitBytes() / 2;
         return new KeyMemory(
-                pool.createChild("delete vectors", 0, halfBytes), pool.createChild("key indexes", 0, halfBytes));
+                pool.createChild("delete vectors", 0, halfBytes),
+                pool.createChild("key indexes", 0, halfBytes),
+                pool.createChild("completed columns", 0, halfBytes));
     }
 
     /// Vectors do not give way to the momentary use of other pools, because recomputing them takes long.

@@ -31,9 +31,15 @@ final class KeyRewrites {
     /// @param startView the tablet at the start of the history, with the reverts of that time
     /// @param currentView the same version with all reverts, to which none can be added
     /// @param startPosition see [io.cinder.storage.segment.SnapshotPositions]
-    record History(KeyView startView, KeyView currentView, long startPosition) {}
+    record History(KeyView startView, KeyView currentView, long startPosition) {
+        /// Returns false while a row that remains may still have to inherit from one that is superseded.
+        boolean allowsErasure() {
+            return !startView.getCompleter().hasIncompleteRows()
+                    && !currentView.getCompleter().hasIncompleteRows();
+        }
+    }
 
-    /// The rows of a merge, of which it knows the winners. It needs no segment but those of the inputs.
+    /// The rows of a merge, of which it knows the winners. Unless they are incomplete, it needs no other segment.
     record SplitRows(
             KeyView view, List<SegmentSelection> winners, List<SegmentSelection> losers, List<SegmentHandle> inactive) {
         /// @param view covers all versions of `inputs`
@@ -116,7 +122,10 @@ final class KeyRewrites {
         for (KeyRowset input : inputs) {
             for (SegmentHandle handle : input.handles()) {
                 KeySegment segment = handle.openSegment();
-                if (!segment.hasRows() || segment.hasStamp(Kind.HISTORY)) {
+                // Without its stamp, a segment would lose the values that its partial rows have inherited.
+                if (!segment.hasRows()
+                        || segment.hasStamp(Kind.HISTORY)
+                        || (segment.getStamp() != null && segment.getIndex().hasPartialRows())) {
                     output.keepSegment(handle);
                 } else {
                     selections.add(selectAllRows(segment));
@@ -129,6 +138,9 @@ final class KeyRewrites {
     /// Drops the history segments that no snapshot and no revert needs. It returns false, and writes nothing, if
     /// there are none.
     static boolean expireHistory(KeyRowset input, History history, KeyRowsetWriter output) throws IOException {
+        if (!history.allowsErasure()) {
+            return false;
+        }
         List<SegmentHandle> kept = new ArrayList<>();
         for (SegmentHandle handle : input.handles()) {
             KeySegment segment = handle.openSegment();
@@ -151,7 +163,7 @@ final class KeyRewrites {
     }
 
     /// Erases every row that no snapshot and no revert needs, and the values of dropped columns. It returns false,
-    /// and writes nothing, if there are none.
+    /// and writes nothing, if there are none. Requires [History#allowsErasure].
     static boolean purgeRows(KeyRowset input, History history, KeyRowsetWriter output, Runnable checkActive)
             throws IOException {
         // A load that was reverted since the start keeps all its rows, and supersedes none.

@@ -1,11 +1,16 @@
 package io.cinder.storage.key;
 
 import com.google.common.collect.Range;
+import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.memory.MemoryReservation;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.ColumnMask;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.replica.TabletSnapshot;
+import io.cinder.storage.segment.ColumnChunk;
 import io.cinder.storage.segment.KeyFilter;
 import io.cinder.storage.segment.KeyIndex;
 import io.cinder.storage.segment.ResolutionStamp;
@@ -18,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// An open segment of a key tablet, with what the replica has derived for it and cached of its index. Thread-safe.
@@ -41,10 +47,13 @@ final class KeySegment implements AutoCloseable {
     private final @Nullable KeyFilter[] filters;
 
     private final Map<Integer, Long> firstVersionsByEpoch = new ConcurrentHashMap<>();
+    private final Map<Integer, List<ColumnMask>> masksByRowGroup = new ConcurrentHashMap<>();
+    private final CompletedChunkCache completedChunks;
     private volatile @Nullable SupersededRows vector;
     private volatile @Nullable Reverts lastReverts;
     private volatile @Nullable Range<TransactionId> transactionRange;
     private volatile boolean hasReadFailure;
+    private volatile boolean isObsolete;
 
     private record Reverts(TransactionSet transactions, VersionSet versions) {}
 
@@ -60,6 +69,7 @@ final class KeySegment implements AutoCloseable {
         stamp = segment.findResolutionStamp();
         directories = new KeyIndex.Directory[segment.getRowGroupCount()];
         filters = new KeyFilter[segment.getRowGroupCount()];
+        completedChunks = new CompletedChunkCache(memory.completions());
         vectorMemory = memory.vectors().openReservation("a delete vector");
         indexMemory = memory.indexes().openReservation("a key index");
         indexMemory.forceAddBytes(OVERHEAD_BYTES + segment.getFooterMemoryBytes());
@@ -104,6 +114,63 @@ final class KeySegment implements AutoCloseable {
         return stamp != null && stamp.kind() == ResolutionStamp.Kind.ERASURE
                 ? stamp.revertedVersions().intersect(rowsetVersions)
                 : VersionSet.EMPTY;
+    }
+
+    /// Returns whether it stands for erased rows from which those of `version` may have inherited.
+    boolean hasErasedRowsBefore(long version) {
+        return stamp != null
+                && stamp.kind() == ResolutionStamp.Kind.ERASURE
+                && rowsetVersions.getMinVersion() <= version
+                && version <= stamp.version();
+    }
+
+    /// Returns whether it has incomplete rows whose predecessors are erased, so that repair must replace it.
+    boolean isObsolete() {
+        return isObsolete;
+    }
+
+    void markObsolete() {
+        isObsolete = true;
+    }
+
+    CompletedChunkCache getCompletedChunks() {
+        return completedChunks;
+    }
+
+    /// Returns the stored values. It blocks.
+    ColumnChunk readChunk(int rowGroupIndex, Column column) {
+        return runRead(() -> segment.readChunk(rowGroupIndex, column));
+    }
+
+    /// It blocks.
+    ColumnChunk readMaskChunk(int rowGroupIndex, TableSchema schema) {
+        return readChunk(
+                rowGroupIndex,
+                schema.columns()
+                        .get(schema.getColumnIndex(schema.getReplaceColumns().maskColumnId())));
+    }
+
+    /// Returns the masks of a row group by their codes. It blocks at the first call.
+    List<ColumnMask> listMasks(int rowGroupIndex, TableSchema schema) {
+        return !index.hasPartialRows(rowGroupIndex)
+                ? List.of()
+                : masksByRowGroup.computeIfAbsent(rowGroupIndex, _ -> {
+                    StringDictionary texts =
+                            readMaskChunk(rowGroupIndex, schema).getDictionary();
+                    indexMemory.forceAddBytes(
+                            (long) OVERHEAD_BYTES * texts.getEntryCount() + 8L * texts.getSizeBytes());
+                    return IntStream.range(0, texts.getEntryCount())
+                            .mapToObj(code -> ColumnMask.parse(texts.getString(code)))
+                            .toList();
+                });
+    }
+
+    /// Sets the bit of each tombstone of a row group in `words`. It blocks.
+    void readTombstones(int rowGroupIndex, long[] words) {
+        runRead(() -> {
+            index.readTombstones(rowGroupIndex, words);
+            return words;
+        });
     }
 
     @Nullable
@@ -215,6 +282,7 @@ final class KeySegment implements AutoCloseable {
     public void close() {
         indexMemory.close();
         vectorMemory.close();
+        completedChunks.close();
     }
 
     private synchronized void cacheDirectory(int rowGroupIndex, KeyIndex.Directory directory) {

@@ -2,10 +2,12 @@ package io.cinder.storage.key;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.correction.ReadKeyHistory;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.compaction.IdleDetector;
 import io.cinder.storage.replica.Replica;
+import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.replica.Rowset;
 import io.cinder.storage.replica.RowsetVerifier;
 import io.cinder.storage.segment.SnapshotPositions;
@@ -26,6 +28,7 @@ final class KeyTablet {
             int epoch,
             Duration idleDelay,
             KeyMemory memory,
+            ReplicaStore replicas,
             RowsetVerifier verifier,
             Consumer<KeyTablet> onRevertsChanged) {}
 
@@ -37,6 +40,9 @@ final class KeyTablet {
     private final Context context;
     private final Replica replica;
     private final IdleDetector reads;
+
+    /// Only what no schema change alters is read from it: the hidden columns, the key and the sequence column.
+    private final TableSchema schema;
 
     private List<Rowset> rowsets = List.of();
     private TabletSegments segments = TabletSegments.EMPTY;
@@ -51,6 +57,7 @@ final class KeyTablet {
     KeyTablet(Context context, Replica replica) {
         this.context = context;
         this.replica = replica;
+        schema = context.replicas().getSchema(replica);
         reads = new IdleDetector(context.idleDelay(), context.scheduler().getNanoTime());
     }
 
@@ -94,6 +101,10 @@ final class KeyTablet {
         updateReverts(response.reverts(), SnapshotPositions.computePosition(context.epoch(), response.logIndex()));
     }
 
+    long getKnownStartVersion() {
+        return history == null ? 0 : getStartVersion(history);
+    }
+
     long getStartVersion(ReadKeyHistory.Response response) {
         return response.startVersions().getOrDefault(replica.getTabletId(), 0L);
     }
@@ -130,7 +141,7 @@ final class KeyTablet {
 
     /// Any thread may call this. It blocks.
     KeyView createView(List<KeySegment> opened, long version, TransactionSet viewReverts) {
-        return new KeyView(opened, version, viewReverts, context.epoch());
+        return new KeyView(schema, opened, version, viewReverts, context.epoch());
     }
 
     /// Any thread may call this. It blocks.
@@ -145,11 +156,14 @@ final class KeyTablet {
                 SnapshotPositions.computePosition(context.epoch(), response.startIndex()));
     }
 
-    /// Has the rowsets verified whose index could not be read. Any thread may call this.
+    /// Has the rowsets verified whose index could not be read, and the obsolete ones replaced. Any thread may call
+    /// this.
     void reportDamage(TabletSegments source, CinderException failure) {
-        context.scheduler()
-                .execute(() ->
-                        context.verifier().handleReadFailure("resolve", replica, source.listSuspectRowsets(), failure));
+        context.scheduler().execute(() -> {
+            source.listObsoleteRowsets()
+                    .forEach(rowset -> context.replicas().maskCorruptRowset(replica, rowset, /* isPermanent= */ true));
+            context.verifier().handleReadFailure("resolve", replica, source.listSuspectRowsets(), failure);
+        });
     }
 
     private void updateReverts(TransactionSet newReverts, long position) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /// The replicas of key tables on one node: it resolves, compacts and purges them. It belongs to the event loop.
@@ -65,6 +66,7 @@ public final class KeyTablets {
                 context.clusterEpoch(),
                 config.idleDelay(),
                 memory,
+                replicas,
                 verifier,
                 this::requestPass);
         replacer = new RowsetReplacer(
@@ -149,16 +151,28 @@ public final class KeyTablets {
         TabletSegments segments = tablet.getSegments();
         FileLease lease = replica.leaseRowsets();
         CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
+        var awaitsMerges = new AtomicBoolean();
         for (KeyRowset input : segments.rowsets()) {
-            RowsetReplacer.Rewrite rewrite = (_, output) ->
-                    KeyRewrites.purgeRows(input, tablet.openHistory(segments, history), output, checkActive);
+            RowsetReplacer.Rewrite rewrite = (_, output) -> {
+                KeyRewrites.History opened = tablet.openHistory(segments, history);
+                awaitsMerges.set(!opened.allowsErasure());
+                return opened.allowsErasure() && KeyRewrites.purgeRows(input, opened, output, checkActive);
+            };
             result = result.thenCompose(hasErased -> replica.isRemoved()
                     ? CompletableFuture.completedFuture(hasErased)
                     : replacer.replaceRowsets(
                                     tablet, List.of(input.rowset()), WorkClass.BACKGROUND, rewrite, beforeErasure)
                             .thenApply(isReplaced -> hasErased || isReplaced));
         }
-        return result.whenComplete((_, _) -> lease.close());
+        return result.whenComplete((_, _) -> lease.close()).thenApply(hasErased -> {
+            if (awaitsMerges.get()) {
+                // The pass is repeated, once merges have completed the partial rows.
+                purgeHistories.remove(tablet);
+                histories.requestHistory(tablet);
+                requestPass(tablet);
+            }
+            return hasErased || awaitsMerges.get();
+        });
     }
 
     private @Nullable KeyTablet findTablet(Replica replica) {

@@ -2,10 +2,12 @@ package io.cinder.storage.key;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.segment.ResolutionStamp;
 import io.cinder.storage.segment.RowBitmap;
 import io.cinder.storage.segment.RowMask;
+import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
@@ -21,20 +23,26 @@ final class KeyView {
     private final int epoch;
     private final VersionSet revertedVersions;
     private final VersionSet effectiveVersions;
+    private final RowCompleter completer;
 
     /// The segments that may have a winning row, each with its effective versions.
     private final List<Source> sources = new ArrayList<>();
 
-    record Source(KeySegment segment, VersionSet versions, AtomicReference<ProbingMask.@Nullable HotKey> hotKey) {
+    /// @param completer null unless the segment is incomplete
+    record Source(
+            KeySegment segment,
+            VersionSet versions,
+            @Nullable RowCompleter completer,
+            AtomicReference<ProbingMask.@Nullable HotKey> hotKey) {
         private ProbingMask.Rival openRival() {
-            return new ProbingMask.Rival(new KeyCursor(segment, versions), hotKey);
+            return new ProbingMask.Rival(new KeyCursor(segment, versions, completer), hotKey);
         }
     }
 
     /// It blocks.
     ///
     /// @param segments hold every version up to `version`, and may hold later ones
-    KeyView(List<KeySegment> segments, long version, TransactionSet reverts, int epoch) {
+    KeyView(TableSchema schema, List<KeySegment> segments, long version, TransactionSet reverts, int epoch) {
         this.version = version;
         this.epoch = epoch;
         checkErasuresHold(segments, version, epoch);
@@ -45,11 +53,12 @@ final class KeyView {
         }
         revertedVersions = limitVersions(reverted, version);
         effectiveVersions = VersionSet.ofRange(1, version).subtract(revertedVersions);
+        completer = new RowCompleter(schema, this, segments);
         for (KeySegment segment : segments) {
             if (segment.hasRows() && !isHistory(segment)) {
                 VersionSet versions = getEffectiveVersions(segment);
                 if (!versions.isEmpty()) {
-                    sources.add(new Source(segment, versions, new AtomicReference<>()));
+                    sources.add(new Source(segment, versions, findCompleter(segment), new AtomicReference<>()));
                 }
             }
         }
@@ -61,6 +70,10 @@ final class KeyView {
 
     VersionSet getRevertedVersions() {
         return revertedVersions;
+    }
+
+    RowCompleter getCompleter() {
+        return completer;
     }
 
     List<Source> getSources() {
@@ -103,7 +116,7 @@ final class KeyView {
                 continue;
             }
             selections.add(new SegmentSelection(
-                    segment.getSegment(),
+                    completer.openSegment(segment),
                     source.versions(),
                     index -> openRowGroup(segment, index, includesTombstones)));
         }
@@ -134,9 +147,10 @@ final class KeyView {
         if (!effective.isEmpty()) {
             List<RowBitmap> bitmaps = readWinners(segment, () -> {});
             List<RowBitmap> inverted = bitmaps.stream().map(RowBitmap::invert).toList();
-            winners.add(new SegmentSelection(segment.getSegment(), effective, bitmaps::get));
+            Segment completed = completer.openSegment(segment);
+            winners.add(new SegmentSelection(completed, effective, bitmaps::get));
             if (hasLosers(segment, bitmaps)) {
-                losers.add(new SegmentSelection(segment.getSegment(), effective, inverted::get));
+                losers.add(new SegmentSelection(completed, effective, inverted::get));
             }
         }
         VersionSet reverted = segment.getVersions().subtract(effective);
@@ -180,13 +194,10 @@ final class KeyView {
         SupersededRows.Marks marks = findMarks(segment, rowGroupIndex);
         long[] words = marks == null ? null : marks.words();
         if (!includesTombstones && segment.getIndex().getTombstoneCount(rowGroupIndex) > 0) {
-            long[] target = words != null
+            words = words != null
                     ? words
                     : RowBitmap.allocateWords(segment.getSegment().getRowCount(rowGroupIndex));
-            words = segment.runRead(() -> {
-                segment.getIndex().readTombstones(rowGroupIndex, target);
-                return target;
-            });
+            segment.readTombstones(rowGroupIndex, words);
         }
         RowMask.RowGroupMask unmarked = words == null ? ALL_ROWS : new RowBitmap(words);
         long checkedVersion = marks == null ? getStampedVersion(segment) : marks.checkedVersion();
@@ -206,9 +217,14 @@ final class KeyView {
         if (rivals.isEmpty()) {
             return unmarked;
         }
-        var probing = new ProbingMask(new KeyCursor(segment, VersionSet.ALL), rowGroupIndex, rivals);
+        var probing =
+                new ProbingMask(new KeyCursor(segment, VersionSet.ALL, findCompleter(segment)), rowGroupIndex, rivals);
         return (firstRow, offsets, count) ->
                 probing.selectRows(firstRow, offsets, unmarked.selectRows(firstRow, offsets, count));
+    }
+
+    private @Nullable RowCompleter findCompleter(KeySegment segment) {
+        return completer.isIncomplete(segment) ? completer : null;
     }
 
     private SupersededRows.@Nullable Marks findMarks(KeySegment segment, int rowGroupIndex) {

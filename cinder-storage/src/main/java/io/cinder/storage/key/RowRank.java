@@ -1,5 +1,6 @@
 package io.cinder.storage.key;
 
+import io.cinder.core.batch.LongVector;
 /// Orders the rows of one key: by sequence, with NULL lowest, then by version, then by position in the load. Mutable,
 /// so that no row allocates.
 
@@ -20,11 +21,26 @@ final class RowRank {
         setValues(source.hasSequence, source.sequence, source.version, source.position);
     }
 
+    void copySequence(RowRank source) {
+        setValues(source.hasSequence, source.sequence, version, position);
+    }
+
+    void writeSequence(LongVector target, int row) {
+        target.getValues()[row] = sequence;
+        if (!hasSequence) {
+            target.setNull(row);
+        }
+    }
+
+    long getPosition() {
+        return position;
+    }
+
     long getVersion() {
         return version;
     }
 
-    /// The tombstone of a `DELETE` follows the rows of the version that its statement has read; see [ReplaceColumns].
+    /// The row of a `DELETE` or `UPDATE` follows those of the version that it has read; see [ReplaceColumns].
     private long getRankedVersion() {
         return position < 0 ? Math.min(-position, version) : version;
     }

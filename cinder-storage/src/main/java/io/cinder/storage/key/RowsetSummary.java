@@ -7,6 +7,7 @@ import io.cinder.storage.replica.Rowset;
 ///
 /// @param deadRowCount the rows of the active segments that are superseded, reverted or hidden
 /// @param minHistoryVersion the lowest stamped version of its history segments, or the maximum if it has none
+/// @param isIncomplete see [RowCompleter]
 record RowsetSummary(
         KeyRowset entry,
         int activeSegmentCount,
@@ -14,7 +15,8 @@ record RowsetSummary(
         long activeRowCount,
         long deadRowCount,
         long versionTableBytes,
-        long minHistoryVersion) {
+        long minHistoryVersion,
+        boolean isIncomplete) {
     private static final int TYPICAL_ROW_BYTES = 32;
 
     /// It blocks.
@@ -25,8 +27,10 @@ record RowsetSummary(
         long deadRowCount = 0;
         long versionTableBytes = 0;
         long minHistoryVersion = Long.MAX_VALUE;
+        boolean isIncomplete = false;
         for (SegmentHandle handle : entry.handles()) {
             KeySegment segment = handle.openSegment();
+            isIncomplete |= view.getCompleter().isIncomplete(segment);
             if (view.isHistory(segment)) {
                 minHistoryVersion = Math.min(minHistoryVersion, view.getStampedVersion(segment));
             } else if (segment.getRowCount() > 0) {
@@ -40,7 +44,14 @@ record RowsetSummary(
             }
         }
         return new RowsetSummary(
-                entry, segmentCount, sizeBytes, rowCount, deadRowCount, versionTableBytes, minHistoryVersion);
+                entry,
+                segmentCount,
+                sizeBytes,
+                rowCount,
+                deadRowCount,
+                versionTableBytes,
+                minHistoryVersion,
+                isIncomplete);
     }
 
     /// Describes a rowset that no view covers.
@@ -49,7 +60,8 @@ record RowsetSummary(
         long sizeBytes = rowset.getSizeBytes();
         // The segments of a merged one may be history, which a merge does not reduce.
         int segmentCount = rowset.getLoadTransactionId() == null ? 1 : rowset.getSegmentCount();
-        return new RowsetSummary(entry, segmentCount, sizeBytes, sizeBytes / TYPICAL_ROW_BYTES, 0, 0, Long.MAX_VALUE);
+        return new RowsetSummary(
+                entry, segmentCount, sizeBytes, sizeBytes / TYPICAL_ROW_BYTES, 0, 0, Long.MAX_VALUE, false);
     }
 
     Rowset getRowset() {

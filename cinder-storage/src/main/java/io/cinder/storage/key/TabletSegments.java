@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /// The rowsets of a key tablet at one moment. Immutable.
 record TabletSegments(List<KeyRowset> rowsets) {
@@ -69,10 +71,17 @@ record TabletSegments(List<KeyRowset> rowsets) {
 
     /// Returns the rowsets that a failed read may have found damaged.
     List<Rowset> listSuspectRowsets() {
+        return selectRowsets(segment -> segment == null || segment.hasReadFailure());
+    }
+
+    List<Rowset> listObsoleteRowsets() {
+        return selectRowsets(segment -> segment != null && segment.isObsolete());
+    }
+
+    /// @param isSelected gets null for a segment that is not open
+    private List<Rowset> selectRowsets(Predicate<@Nullable KeySegment> isSelected) {
         return rowsets.stream()
-                .filter(entry -> entry.handles().stream()
-                        .map(SegmentHandle::findOpenSegment)
-                        .anyMatch(segment -> segment == null || segment.hasReadFailure()))
+                .filter(entry -> entry.handles().stream().anyMatch(handle -> isSelected.test(handle.findOpenSegment())))
                 .map(KeyRowset::rowset)
                 .toList();
     }

@@ -12,10 +12,15 @@
 /// - A merge writes the winners and the superseded rows to separate *current* and *history* segments, and records its
 ///   version in their [io.cinder.storage.segment.ResolutionStamp]. Later views skip the history segments.
 ///
+/// **Partial rows** rank like whole ones, and inherit their other columns from the key's row before their load. A merge
+/// stores those values, and [RowCompleter] computes them until then, and again after a revert.
+///
 /// **Erasure.** A history segment is dropped once the table's snapshot history starts after its stamp, because no
 /// snapshot can read it and no revert can bring its rows back. A row that wins at the start of the history is never
 /// erased, not even a tombstone. So any combination of rowsets that covers the versions gives the same answers,
-/// whichever replica or old disk each is from, and repair needs no rule of its own.
+/// whichever replica or old disk each is from, and repair needs no rule of its own. Erasure waits until the partial
+/// rows
+/// up to that start are complete; a replica that meets an incomplete one beside erased rows has it replaced.
 ///
 /// Each replica merges by itself, because a merged rowset keeps its inputs' history segments without copying them.
 @NullMarked

@@ -2,13 +2,20 @@ package io.cinder.storage.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.Int128Vector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
+import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TableSchema;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// One column of a row group, verified but still encoded. Immutable and thread-safe.
@@ -58,6 +65,39 @@ public final class ColumnChunk {
             chunk.dictionary = strings.getDictionary();
         }
         return chunk;
+    }
+
+    /// Encodes the rows of `vector` as one chunk for each of the ascending `endRows`, and passes each with its size to
+    /// `consumer`.
+    public static void encodeChunks(ColumnVector vector, int[] endRows, ObjIntConsumer<ColumnChunk> consumer) {
+        int rowCount = endRows[endRows.length - 1];
+        var schema = new TableSchema(
+                0, List.of(new Column(0, "value", vector.getType(), true)), List.of(), List.of(), 1, null);
+        SortedBatch rows = new RowSorter()
+                .sortRows(
+                        schema,
+                        new ColumnBatch(List.of(vector), rowCount),
+                        List.of(),
+                        IntStream.range(0, rowCount).toArray(),
+                        rowCount,
+                        _ -> false);
+        List<RowGroup> rowGroups = IntStream.range(0, endRows.length)
+                .mapToObj(index -> new RowGroup(
+                        index == 0 ? 0 : endRows[index - 1], endRows[index], new int[1], new int[1], new int[1]))
+                .toList();
+        var encoder = new RowGroupEncoder();
+        encoder.encodeRowGroups(schema, rows, rowGroups, _ -> null);
+        for (RowGroup rowGroup : rowGroups) {
+            int length = rowGroup.chunkLengths()[0];
+            var bytes = new byte[length + SegmentFormat.TRAILER_BYTES];
+            System.arraycopy(encoder.getChunkBytes(), rowGroup.chunkOffsets()[0], bytes, 0, length);
+            consumer.accept(
+                    parse(
+                            ByteReader.openSection(ByteBuffer.wrap(bytes), 0, length, "chunk"),
+                            vector.getType(),
+                            rowGroup.to() - rowGroup.from()),
+                    length + rowGroup.stringSizes()[0]);
+        }
     }
 
     private static Block[] createBlocks(int rowCount, IntFunction<Block> createBlockOfSize) {

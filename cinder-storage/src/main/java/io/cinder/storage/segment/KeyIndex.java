@@ -4,6 +4,7 @@ import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.Words;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /// Finds the rows of a key in a segment of a key table, with one small read. Immutable and thread-safe.
 ///
@@ -13,7 +14,8 @@ import java.util.Arrays;
 ///     Chunk      := KeyPage* Directory KeyFilter checksum:int32 Tombstones? checksum:int32
 ///     Directory  := lastKeys:SortedKeys pageOffset:int32{pageCount + 1} checksum:int32
 ///     Tombstones := word:int64{ceil(rowCount / 64)} checksum:int32
-///     Header     := lastKeys:SortedKeys (pagesLength:varint directoryLength:varint tombstoneCount:varint)*
+///     Header     := lastKeys:SortedKeys (pagesLength:varint directoryLength:varint tombstoneCount:varint
+///                   partialRowCount:varint)*
 ///
 /// A directory has the last key of each page, and the header that of each row group. Methods named `read` may block.
 public final class KeyIndex {
@@ -26,6 +28,7 @@ public final class KeyIndex {
     private final int[] pagesLengths;
     private final int[] directoryLengths;
     private final int[] tombstoneCounts;
+    private final BitSet partialRowGroups = new BitSet();
 
     /// The pages of one row group.
     public static final class Directory {
@@ -63,6 +66,7 @@ public final class KeyIndex {
             pagesLengths[index] = input.readCount();
             directoryLengths[index] = input.readCount();
             tombstoneCounts[index] = input.readCount();
+            partialRowGroups.set(index, input.readCount() > 0);
         }
     }
 
@@ -81,6 +85,15 @@ public final class KeyIndex {
 
     public long countTombstones() {
         return Arrays.stream(tombstoneCounts).asLongStream().sum();
+    }
+
+    /// Returns whether any row has a [io.cinder.core.schema.ColumnMask].
+    public boolean hasPartialRows() {
+        return !partialRowGroups.isEmpty();
+    }
+
+    public boolean hasPartialRows(int rowGroupIndex) {
+        return partialRowGroups.get(rowGroupIndex);
     }
 
     public Directory readDirectory(int rowGroupIndex) {

@@ -94,6 +94,7 @@ final class KeyIndexWriter {
         rowGroupEntries.writeVarint((long) directoryStart - chunkStart);
         rowGroupEntries.writeVarint((long) output.getPosition() - directoryStart);
         rowGroupEntries.writeVarint(tombstoneCount);
+        rowGroupEntries.writeVarint(countValues(chunks.apply(schema.getColumnIndex(columns.maskColumnId()))));
         writeWords(filterWords, filterWordCount, output);
         if (tombstoneCount > 0) {
             writeWords(tombstoneWords, tombstoneWordCount, output);
@@ -129,6 +130,14 @@ final class KeyIndexWriter {
         for (int row = 0; row < blockSize; row++) {
             tombstoneWords[(blockStart + row) / Long.SIZE] |= flags[row] << row;
             count += (int) flags[row];
+        }
+        return count;
+    }
+
+    private static int countValues(ColumnChunk chunk) {
+        int count = chunk.getRowCount();
+        for (int index = 0; index < chunk.getBlockCount(); index++) {
+            count -= chunk.getNullCount(index);
         }
         return count;
     }

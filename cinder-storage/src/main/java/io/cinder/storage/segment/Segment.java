@@ -35,8 +35,14 @@ public final class Segment {
     private final SegmentSource source;
     private final SegmentFooter footer;
     private final @Nullable SegmentVersion binding;
+    private final @Nullable ComputedChunks computed;
 
-    private Segment(SegmentSource source, SegmentFooter footer, @Nullable SegmentVersion binding) {
+    private Segment(
+            SegmentSource source,
+            SegmentFooter footer,
+            @Nullable SegmentVersion binding,
+            @Nullable ComputedChunks computed) {
+        this.computed = computed;
         this.source = source;
         this.footer = footer;
         this.binding = binding;
@@ -44,7 +50,7 @@ public final class Segment {
 
     /// Reads and verifies the footer.
     public static Segment open(SegmentSource source) {
-        return new Segment(source, SegmentFooter.read(source), null);
+        return new Segment(source, SegmentFooter.read(source), null, null);
     }
 
     /// Returns the size of the block that begins at `start`, in a sequence that ends at `end`.
@@ -54,7 +60,12 @@ public final class Segment {
 
     public Segment bindVersion(long version, TransactionId transactionId) {
         checkState(footer.versionTableLength() == 0, "Cannot bind version=%s to a merged segment", version);
-        return new Segment(source, footer, new SegmentVersion(version, transactionId, getRowCount()));
+        return new Segment(source, footer, new SegmentVersion(version, transactionId, getRowCount()), null);
+    }
+
+    /// Returns the same rows with the values of `chunks`.
+    public Segment withChunks(ComputedChunks chunks) {
+        return new Segment(source, footer, binding, chunks);
     }
 
     public long getSizeBytes() {
@@ -78,12 +89,12 @@ public final class Segment {
         return footer.rowCounts()[rowGroupIndex];
     }
 
-    int getNextColumnId() {
-        return footer.nextColumnId();
+    public int getNextColumnId() {
+        return computed == null ? footer.nextColumnId() : computed.getNextColumnId();
     }
 
-    long getMaxRowGroupBytes() {
-        return footer.maxRowGroupBytes();
+    public long getMaxRowGroupBytes() {
+        return computed == null ? footer.maxRowGroupBytes() : computed.estimateMaxRowGroupBytes();
     }
 
     public int getRowGroupCount() {
@@ -138,7 +149,7 @@ public final class Segment {
 
     /// Returns the bounds of all rows, whatever their versions, or null if the footer has none for that column.
     public @Nullable ColumnBounds findBounds(int columnId) {
-        return footer.findBounds(columnId);
+        return computed != null && computed.changesColumn(columnId) ? null : footer.findBounds(columnId);
     }
 
     /// Returns the directory if the segment is a pack, whose rows are in its members.
@@ -217,6 +228,9 @@ public final class Segment {
 
     /// Reads one column of a row group. A column that was added after the segment was written has its default value.
     public ColumnChunk readChunk(int rowGroupIndex, Column column) {
+        if (computed != null) {
+            return computed.readChunks(rowGroupIndex, List.of(column)).getFirst();
+        }
         int columnIndex = footer.findColumnIndex(column.id());
         if (columnIndex < 0) {
             return createAbsentChunk(rowGroupIndex, column);
@@ -226,6 +240,9 @@ public final class Segment {
 
     /// Reads a whole row group at once, which is cheaper than [#readChunk] for most of its columns.
     List<ColumnChunk> readRowGroup(int rowGroupIndex, List<Column> columns) {
+        if (computed != null) {
+            return computed.readChunks(rowGroupIndex, columns);
+        }
         ChunkBytes bytes = readChunkBytes(rowGroupIndex, 0, footer.columnIds().length - (hasKeyIndex() ? 1 : 0));
         List<ColumnChunk> chunks = new ArrayList<>(columns.size());
         for (Column column : columns) {

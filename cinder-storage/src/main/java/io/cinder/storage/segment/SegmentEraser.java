@@ -12,6 +12,7 @@ import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -50,7 +51,7 @@ public final class SegmentEraser {
         SegmentMerger.checkSchemaIsCurrent(schema, segment);
         writer.startSegment();
         while (hasMoreRowGroups()) {
-            copyNextRowGroup(retainedVersions, erasedRows);
+            copyNextRowGroup(retainedVersions, erasedRows, /* isExport= */ false);
             output.write(encoded.getContents());
             encoded.setPosition(0);
         }
@@ -76,7 +77,7 @@ public final class SegmentEraser {
         writer.startSegment();
         rowVersions.clear();
         while (hasMoreRowGroups() && encoded.getPosition() < targetBytes) {
-            copyNextRowGroup(versions, erasedRows);
+            copyNextRowGroup(versions, erasedRows, /* isExport= */ true);
         }
         if (rowVersions.isEmpty()) {
             return Optional.empty();
@@ -90,9 +91,14 @@ public final class SegmentEraser {
         return Optional.of(ByteBuffer.wrap(encoded.copyContents()));
     }
 
-    private void copyNextRowGroup(VersionSet versions, IntFunction<DeleteVector> erasedRows) {
+    private void copyNextRowGroup(VersionSet versions, IntFunction<DeleteVector> erasedRows, boolean isExport) {
         DeleteVector erased = erasedRows.apply(nextRowGroupIndex);
         ColumnBatch batch = readRowGroup(nextRowGroupIndex++);
+        if (isExport && schema.isKeyTable()) {
+            // A backup lacks the rows from which partial ones have inherited, so these become whole.
+            int maskIndex = schema.getColumnIndex(schema.getReplaceColumns().maskColumnId());
+            Arrays.fill(batch.getVector(maskIndex).getNullsForWrite(), true);
+        }
         long[] versionsByRow = ((LongVector) batch.getVectors().getLast()).getValues();
         int[] rows = IntStream.range(0, batch.getRowCount())
                 .filter(row -> !erased.containsRow(row) && versions.contains(versionsByRow[row]))

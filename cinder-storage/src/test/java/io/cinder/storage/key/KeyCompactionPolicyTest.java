@@ -50,7 +50,8 @@ class KeyCompactionPolicyTest {
                     rowCount,
                     rowCount - (long) liveRowCount,
                     0,
-                    Long.MAX_VALUE);
+                    Long.MAX_VALUE,
+                    /* isIncomplete= */ false);
         }
     }
 
@@ -81,7 +82,12 @@ class KeyCompactionPolicyTest {
             List<RowsetSummary> summaries =
                     rowsets.stream().map(ModelRowset::summarize).toList();
             List<RowsetSummary> inputs = policy.selectInputs(new KeyCompactionPolicy.Situation(
-                    summaries, _ -> true, /* isIdle= */ false, /* isUrgent= */ false, Long.MAX_VALUE));
+                    summaries,
+                    _ -> true,
+                    /* isIdle= */ false,
+                    /* isUrgent= */ false,
+                    Long.MAX_VALUE,
+                    /* startVersion= */ 0));
             if (inputs.isEmpty()) {
                 return writtenRowCount;
             }

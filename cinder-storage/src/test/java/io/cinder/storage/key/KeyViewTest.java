@@ -91,6 +91,7 @@ class KeyViewTest {
     /// For the version of each `DELETE`, the version that its statement has read.
     private final Map<Integer, Integer> readVersions = new HashMap<>();
 
+    private TableSchema tableSchema = createSchema(KeyShape.INTEGER, /* hasSequence= */ false);
     private boolean runsDeletes;
     private long nextValue;
 
@@ -129,7 +130,9 @@ class KeyViewTest {
                 segment -> new KeySegment(new SegmentSelection(segment.getSegment(), VersionSet.of(1)), memory));
         loads.removeLast();
         addLoad(schema, KeyShape.INTEGER, List.of(new Change(2, null, 30, false)));
-        assertEquals(List.of(10L, 30L), readValues(new KeyView(segments, 2, TransactionSet.of(List.of()), EPOCH + 1)));
+        assertEquals(
+                List.of(10L, 30L),
+                readValues(new KeyView(tableSchema, segments, 2, TransactionSet.of(List.of()), EPOCH + 1)));
     }
 
     @Test
@@ -144,13 +147,13 @@ class KeyViewTest {
                 new KeySegment(
                         new SegmentSelection(Segment.open(SegmentSource.of(erasure)), VersionSet.of(1)), memory));
         TransactionSet none = TransactionSet.of(List.of());
-        assertEquals(List.of(20L), readValues(new KeyView(segments, 2, none, EPOCH + 1)));
+        assertEquals(List.of(20L), readValues(new KeyView(tableSchema, segments, 2, none, EPOCH + 1)));
 
         Segment lost = segments.removeLast().getSegment();
-        assertThrows(CinderException.class, () -> new KeyView(segments, 1, none, EPOCH + 1));
+        assertThrows(CinderException.class, () -> new KeyView(tableSchema, segments, 1, none, EPOCH + 1));
         Segment reassigned = lost.bindVersion(2, new TransactionId(SnapshotPositions.computePosition(EPOCH + 1, 5)));
         segments.add(new KeySegment(new SegmentSelection(reassigned, VersionSet.of(2)), memory));
-        assertThrows(CinderException.class, () -> new KeyView(segments, 2, none, EPOCH + 1));
+        assertThrows(CinderException.class, () -> new KeyView(tableSchema, segments, 2, none, EPOCH + 1));
     }
 
     @Test
@@ -234,6 +237,7 @@ class KeyViewTest {
 
     /// Its two segments can both have a key.
     private void addLoad(TableSchema schema, KeyShape shape, List<Change> changes) {
+        tableSchema = schema;
         loads.add(changes);
         Integer readVersion = readVersions.get(loads.size());
         for (List<Change> part : Lists.partition(changes, Math.max(1, changes.size() * 3 / 4))) {
@@ -242,6 +246,7 @@ class KeyViewTest {
                 List<@Nullable Object> row = new ArrayList<>(Arrays.asList(change.value(), change.sequence()));
                 row.addAll(shape.createKey.apply(change.keyId()));
                 row.addAll(List.of(change.isDelete(), readVersion == null ? change.value() << 20 : -readVersion));
+                row.add(null);
                 batch.addRow(row);
             }
             ByteBuffer bytes =
@@ -253,7 +258,7 @@ class KeyViewTest {
     }
 
     private KeyView createView(long version, List<TransactionId> reverts) {
-        return new KeyView(segments, version, TransactionSet.of(reverts), EPOCH);
+        return new KeyView(tableSchema, segments, version, TransactionSet.of(reverts), EPOCH);
     }
 
     /// A pass that ends early leaves its marks, as after a failed read.

@@ -54,6 +54,20 @@ class RoutineLoadTest extends RoutineLoadTestBase {
     }
 
     @Test
+    void updatesSomeColumnsOfAKeyTable() throws Exception {
+        try (TopicFixture topic = createTopic(1)) {
+            topic.executeStatement("DROP TABLE events");
+            topic.executeStatement("CREATE TABLE events (id INT, name STRING, units INT) PRIMARY KEY (id)");
+            topic.executeStatement("INSERT INTO events VALUES (1, 'kept', 1)");
+            topic.sendValues(0, List.of("1,5", "2,6", "1,7"));
+            topic.createJob("COLUMNS (id, units) PROPERTIES ('partial_update' = 'true')", TopicFixture.FROM_BEGINNING);
+
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2);
+            assertThat(topic.queryRows("SELECT * FROM events ORDER BY id")).containsExactly("1|kept|7", "2|null|6");
+        }
+    }
+
+    @Test
     void commitsDeltasOfMaterializedView() throws Exception {
         try (TopicFixture topic = createTopic(2)) {
             String query = "SELECT id % 2, COUNT(*), SUM(id) FROM events GROUP BY 1";

@@ -149,8 +149,12 @@ class KeyTableTest {
         merge_type=MERGE;delete=absent = 1 | 1,1,1 | Option delete
         merge_type=MERGE;delete=units | 1,1,5 | column (delete condition), value
         hidden_columns=__DORIS_SEQUENCE_COL__ | 1,1,1,1 | hidden_columns
-        partial_update=true | 1,1,1 | partial_update
-        partial_columns=true | 1,1,1 | partial_columns
+        partial_update=true | 1,1,1 | must name its fields
+        partial_columns=true;columns=changed,units | 1,1 | lack the key column 'id'
+        partial_columns=true;partial_update=false | 1,1,1 | contradict each other
+        partial_columns=true;columns=id,units;merge_condition=changed | 1,1 | sequence column 'changed'
+        unique_key_update_mode=UPDATE_FLEXIBLE_COLUMNS | 1,1,1 | unique_key_update_mode
+        partial_update_new_key_behavior=ERROR | 1,1,1 | partial_update_new_key_behavior
         """)
     void refusesInvalidChanges(String options, String lines, String expectedMessage) {
         database = cluster.createDatabase(SEQUENCED_STOCK);

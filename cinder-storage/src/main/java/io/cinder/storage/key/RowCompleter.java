@@ -1,0 +1,259 @@
+package io.cinder.storage.key;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import io.cinder.core.batch.LongVector;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.storage.segment.ColumnChunk;
+import io.cinder.storage.segment.ComputedChunks;
+import io.cinder.storage.segment.ResolutionStamp;
+import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.VersionSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// Gives the partial rows of one [KeyView] the values that they inherit. Thread-safe; its reads block.
+///
+/// A merge stores those values, and keeps the mask. They hold for as long as the reverts up to the row's version are
+/// those of the segment's stamp. Any other partial row is *incomplete*, and is read through a [CompletionPlan].
+final class RowCompleter {
+    /// Small segments are completed together, because each reads nearly all row groups of the large ones.
+    private static final int MAX_BATCH_ROW_COUNT = 1 << 16;
+
+    private final TableSchema schema;
+    private final VersionSet revertedVersions;
+    private final List<KeySegment> segments;
+    private final Map<KeySegment, Donor> incomplete = new LinkedHashMap<>();
+
+    /// The segments that may have a row from which an incomplete one inherits.
+    private final List<Donor> donors = new ArrayList<>();
+
+    /// @param versions its effective ones
+    /// @param completeVersion its rows up to this version have valid values in all columns
+    record Donor(KeySegment segment, VersionSet versions, long completeVersion) {}
+
+    record RowGroup(Donor donor, int index) {
+        int getRowCount() {
+            return donor.segment().getSegment().getRowCount(index);
+        }
+    }
+
+    /// @param segments all of `view`, whose reverts are known
+    RowCompleter(TableSchema schema, KeyView view, List<KeySegment> segments) {
+        this.schema = schema;
+        this.segments = segments;
+        revertedVersions = view.getRevertedVersions();
+        long firstIncompleteVersion = Long.MAX_VALUE;
+        for (KeySegment segment : segments) {
+            if (segment.getIndex().hasPartialRows()) {
+                Donor donor = createDonor(segment, view);
+                VersionSet versions =
+                        donor.versions().subtract(KeyView.limitVersions(donor.versions(), donor.completeVersion()));
+                if (!versions.isEmpty()) {
+                    incomplete.put(segment, donor);
+                    firstIncompleteVersion = Math.min(firstIncompleteVersion, versions.getMinVersion());
+                }
+            }
+        }
+        for (KeySegment segment : incomplete.isEmpty() ? List.<KeySegment>of() : segments) {
+            boolean isSuperseded = view.isHistory(segment) && view.getStampedVersion(segment) < firstIncompleteVersion;
+            if (segment.hasRows()
+                    && !isSuperseded
+                    && !view.getEffectiveVersions(segment).isEmpty()) {
+                donors.add(createDonor(segment, view));
+            }
+        }
+    }
+
+    boolean hasIncompleteRows() {
+        return !incomplete.isEmpty();
+    }
+
+    boolean isIncomplete(KeySegment segment) {
+        return incomplete.containsKey(segment);
+    }
+
+    /// Returns the rows of `segment` with the values that they inherit.
+    Segment openSegment(KeySegment segment) {
+        Donor donor = incomplete.get(segment);
+        return donor == null ? segment.getSegment() : segment.getSegment().withChunks(new Chunks(donor));
+    }
+
+    /// Returns the sequence values of a row group, or null if its key index has them.
+    @Nullable
+    LongVector readSequences(KeySegment segment, int rowGroupIndex) {
+        Donor donor = incomplete.get(segment);
+        Column sequence = donor == null ? null : schema.findSequenceColumn().orElse(null);
+        if (donor == null || sequence == null) {
+            return null;
+        }
+        var rowGroup = new RowGroup(donor, rowGroupIndex);
+        if (!inheritsColumn(rowGroup, sequence)) {
+            return null;
+        }
+        var values = new LongVector(sequence.type(), 0);
+        requireNonNull(completeChunks(rowGroup, List.of(sequence)).get(sequence))
+                .decodeRows(0, rowGroup.getRowCount(), values);
+        return values;
+    }
+
+    private Donor createDonor(KeySegment segment, KeyView view) {
+        ResolutionStamp stamp = segment.getStamp();
+        long completeVersion = 0;
+        if (stamp != null) {
+            VersionSet stamped = stamp.revertedVersions();
+            VersionSet changed = stamped.subtract(revertedVersions).union(revertedVersions.subtract(stamped));
+            completeVersion = changed.isEmpty() ? stamp.version() : changed.getMinVersion() - 1;
+        }
+        return new Donor(segment, view.getEffectiveVersions(segment), completeVersion);
+    }
+
+    private boolean isInheritable(int columnId) {
+        return columnId >= 0
+                && !schema.getReplaceColumns().isHidden(columnId)
+                && !schema.sortColumnIds().contains(columnId);
+    }
+
+    private boolean inheritsColumn(RowGroup rowGroup, Column column) {
+        return isInheritable(column.id())
+                && rowGroup.donor().segment().listMasks(rowGroup.index(), schema).stream()
+                        .anyMatch(mask -> !mask.containsColumn(column));
+    }
+
+    private Map<Column, ColumnChunk> completeChunks(RowGroup rowGroup, List<Column> columns) {
+        Map<Column, ColumnChunk> chunks = new HashMap<>();
+        boolean isSmall = rowGroup.donor().segment().getSegment().getRowGroupCount() == 1;
+        // Concurrent readers would otherwise complete the same batch.
+        synchronized (isSmall ? donors : chunks) {
+            List<Column> missing = new ArrayList<>();
+            for (Column column : columns) {
+                ColumnChunk cached = getCache(rowGroup).findChunk(createCacheKey(rowGroup, column));
+                if (cached == null) {
+                    missing.add(column);
+                } else {
+                    chunks.put(column, cached);
+                }
+            }
+            if (missing.isEmpty()) {
+                return chunks;
+            }
+            List<RowGroup> batch = isSmall ? selectBatch(rowGroup, missing.getFirst()) : List.of(rowGroup);
+            var plan = new CompletionPlan(schema, donors, batch, this::checkPredecessorsExist);
+            for (Column column : missing) {
+                Iterator<RowGroup> members = batch.iterator();
+                plan.encodeChunks(column, (chunk, sizeBytes) -> {
+                    RowGroup member = members.next();
+                    getCache(member).addChunk(createCacheKey(member, column), chunk, sizeBytes);
+                    chunks.putIfAbsent(column, chunk);
+                });
+            }
+        }
+        return chunks;
+    }
+
+    /// Returns `first`, and the other small segments that need `column` and can keep the result.
+    private List<RowGroup> selectBatch(RowGroup first, Column column) {
+        List<RowGroup> batch = new ArrayList<>(List.of(first));
+        long remainingCount = Math.min(MAX_BATCH_ROW_COUNT, getCache(first).getFreeBytes() / estimateRowBytes())
+                - first.getRowCount();
+        for (Donor donor : incomplete.values()) {
+            var other = new RowGroup(donor, 0);
+            if (!other.equals(first)
+                    && donor.segment().getSegment().getRowGroupCount() == 1
+                    && other.getRowCount() <= remainingCount
+                    && getCache(other).findChunk(createCacheKey(other, column)) == null
+                    && inheritsColumn(other, column)) {
+                batch.add(other);
+                remainingCount -= other.getRowCount();
+            }
+        }
+        return batch;
+    }
+
+    private static CompletedChunkCache getCache(RowGroup rowGroup) {
+        return rowGroup.donor().segment().getCompletedChunks();
+    }
+
+    private CompletedChunkCache.Key createCacheKey(RowGroup rowGroup, Column column) {
+        VersionSet versions = rowGroup.donor().versions();
+        return new CompletedChunkCache.Key(
+                versions, KeyView.limitVersions(revertedVersions, versions.getMaxVersion()), rowGroup.index(), column);
+    }
+
+    private long estimateRowBytes() {
+        long sizeBytes = 0;
+        long rowCount = 0;
+        for (Donor donor : donors) {
+            Segment segment = donor.segment().getSegment();
+            sizeBytes += segment.getRowGroupCount() * segment.getMaxRowGroupBytes();
+            rowCount += donor.segment().getRowCount();
+        }
+        return 1 + sizeBytes / rowCount;
+    }
+
+    /// A replica erases rows only once it has completed those that inherit from them. But repair can combine its
+    /// rowset with another replica's incomplete one, which must then be replaced too.
+    private void checkPredecessorsExist(Donor donor, long version) {
+        for (KeySegment segment : segments) {
+            if (segment.hasErasedRowsBefore(version)) {
+                ResolutionStamp stamp = donor.segment().getStamp();
+                if (stamp == null || revertedVersions.containsAll(stamp.revertedVersions())) {
+                    donor.segment().markObsolete();
+                }
+                throw new CinderException(
+                        ErrorCode.VERSION_NOT_AVAILABLE,
+                        "The partial rows of version=%d inherit from rows that this replica has erased"
+                                .formatted(version));
+            }
+        }
+    }
+
+    private final class Chunks implements ComputedChunks {
+        private final Donor donor;
+
+        Chunks(Donor donor) {
+            this.donor = donor;
+        }
+
+        @Override
+        public boolean changesColumn(int columnId) {
+            return isInheritable(columnId);
+        }
+
+        @Override
+        public List<ColumnChunk> readChunks(int rowGroupIndex, List<Column> columns) {
+            var rowGroup = new RowGroup(donor, rowGroupIndex);
+            List<Column> inherited = columns.stream()
+                    .filter(column -> inheritsColumn(rowGroup, column))
+                    .toList();
+            Map<Column, ColumnChunk> chunks = inherited.isEmpty() ? Map.of() : completeChunks(rowGroup, inherited);
+            return columns.stream()
+                    .map(column -> requireNonNullElseGet(
+                            chunks.get(column), () -> donor.segment().readChunk(rowGroupIndex, column)))
+                    .toList();
+        }
+
+        @Override
+        public int getNextColumnId() {
+            return donors.stream()
+                    .mapToInt(other -> other.segment().getSegment().getNextColumnId())
+                    .max()
+                    .orElseThrow();
+        }
+
+        @Override
+        public long estimateMaxRowGroupBytes() {
+            Segment segment = donor.segment().getSegment();
+            return segment.getMaxRowGroupBytes() + segment.getRowCount(0) * estimateRowBytes();
+        }
+    }
+}
