@@ -139,8 +139,8 @@ class PreparedTransactionTest {
     void abortsPushWhoseLoaderRestartsBetweenItsWriteAndItsPrepare() {
         BeginTransaction begin = cluster.createBegin(table, "push");
         var writer = new WriterId(loader.incarnation, 2);
-        TransactionStatus status = cluster.call(
-                        new BeginTwoPhase(begin, writer, null, null, Addressing.ID, /* preparedByLoader= */ true, null))
+        TransactionStatus status = cluster.call(new BeginTwoPhase(
+                        begin, writer, null, null, Addressing.ID, /* preparedByLoader= */ true, null, null))
                 .status();
         cluster.call(new FinishWrite(writer, status.progress().state().commit(), 0));
 

@@ -20,8 +20,14 @@ public record ChildTable(
         List<String> indexColumnNames,
         InputOptions options) {
     public static final String OPTION = "child_tables";
+    static final String SYNONYM = "child_table";
 
     public record ParentKey(String columnName, String parentColumnName) {}
+
+    /// Returns whether `options`, whose names are normalized, has the list of child tables, which may be empty.
+    public static boolean isStated(Map<String, String> options) {
+        return options.containsKey(OPTION) || options.containsKey(SYNONYM);
+    }
 
     /// Reads only the options of child tables.
     public static List<ChildTable> parseTables(Map<String, String> options) {

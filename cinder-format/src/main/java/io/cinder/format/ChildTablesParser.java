@@ -51,7 +51,7 @@ final class ChildTablesParser {
                         text -> text.strip().startsWith("[") ? parseObjects(text) : parseItems(text),
                         "a list such as receipt_lines=$.lines, or a JSON array of objects with the keys table and path",
                         ChildTable.OPTION,
-                        "child_table")
+                        ChildTable.SYNONYM)
                 .orElse(List.of());
         Map<String, String> inherited = new HashMap<>();
         INHERITED_OPTIONS.forEach(name -> reader.findText(name).ifPresent(value -> inherited.put(name, value)));

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.fileload;
 
+import com.google.common.collect.Lists;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
@@ -28,6 +29,7 @@ import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.CreatePartitions;
+import io.cinder.protocol.transaction.WriteTarget;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -204,7 +206,7 @@ public final class FileLoadCommands {
                 .findDenial(
                         begin.userName(),
                         FileLoadSpec.getRequiredPrivilege(request.spec().overwrite()),
-                        begin.tableId())
+                        Lists.transform(begin.listTargets(), WriteTarget::tableId))
                 .or(() -> Optional.ofNullable(request.spec().sourceScope())
                         .flatMap(scope -> authorizer.findDenial(begin.userName(), scope.getRequiredGrant())));
     }
@@ -266,6 +268,10 @@ public final class FileLoadCommands {
                                 .map(key -> allocator
                                         .createStagedPartition(table, key)
                                         .getId())
+                                .toList(),
+                        command.begin().otherTargets().stream()
+                                .map(target ->
+                                        catalog.getTable(target.tableId()).getDescriptor())
                                 .toList()));
         }
     }
@@ -329,7 +335,7 @@ public final class FileLoadCommands {
         if (!command.matchesFingerprint(fingerprint)) {
             throw new CinderException(
                     ErrorCode.LABEL_CONFLICT,
-                    "Label '%s' %s, from other or changed files, or with other options"
+                    "Label '%s' %s, from other or changed files, with other options, or into other tables"
                             .formatted(command.begin().label(), labelState));
         }
     }

@@ -2,6 +2,7 @@ package io.cinder.coordinator.fileload;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
@@ -15,10 +16,13 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.fileload.AssignTablets;
 import io.cinder.protocol.fileload.FileLoadStatus;
+import io.cinder.protocol.fileload.FileSplit;
 import io.cinder.protocol.fileload.FileTask;
 import io.cinder.protocol.fileload.FileTaskResult;
 import io.cinder.protocol.fileload.FileTaskResult.SplitLoaded;
 import io.cinder.protocol.fileload.ListFileTasks;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.AbortTransaction;
 import java.time.Duration;
@@ -115,7 +119,9 @@ final class FileLoadDriver extends JobDriver {
     protected void planTasks() {
         Optional<TableState> table =
                 context.catalog().findTable(job.getDefinition().table().id());
-        Optional<String> abortReason = table.isEmpty()
+        boolean hasDroppedTable = job.getDefinition().listTables().stream()
+                .anyMatch(target -> context.catalog().findTable(target.id()).isEmpty());
+        Optional<String> abortReason = hasDroppedTable
                 ? Optional.of("The table was dropped during the load")
                 : job.findInputError().or(() -> jobs.findConflict(job));
         if (abortReason.isPresent()) {
@@ -217,15 +223,18 @@ final class FileLoadDriver extends JobDriver {
             return false;
         }
         var attempt = new FileTask.Attempt(splitIndex, splits.getAttemptId(splitIndex));
+        FileSplit split = job.readSplit(splitIndex);
+        List<TableDefinition> tables = Lists.transform(job.getDefinition().listTables(), TableDescriptor::definition);
         var task = new FileTask.LoadSplit(
                 job.getId(),
-                job.getDefinition().table().definition(),
+                tables.get(split.getTableIndex()),
                 job.getSpec(),
-                job.readSplit(splitIndex),
+                split,
                 Instant.ofEpochMilli(job.getDefinition().submission().epochMillis()),
                 splits.findRecordOffset(splitIndex),
                 context.dispatcher().chooseBackupNode(node),
-                job instanceof RunJob ? attempt : null);
+                job instanceof RunJob ? attempt : null,
+                job.getSpec().hasChildTables() ? List.copyOf(tables) : List.of());
         trackAttempt(attempt, node, dispatchTask(splitIndex, node, task, () -> isNeeded(attempt)));
         return true;
     }

@@ -1,7 +1,12 @@
 package io.cinder.coordinator.fileload;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.core.id.PartitionId;
+import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.fileload.FileLoadSpec;
@@ -11,23 +16,33 @@ import io.cinder.protocol.fileload.FileTaskResult.SplitLoaded;
 import io.cinder.protocol.fileload.SubmitFileLoad;
 import io.cinder.protocol.metadata.TableDescriptor;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The replicated state of one running job. Confined to the event loop.
 abstract sealed class FileLoadJob permits RunJob, StagingJob {
     /// @param table with the schema of the submission, which all tasks use
     /// @param stagedPartitionIds the hidden partitions that an overwrite fills
+    /// @param otherTables like `table`, for the other targets of the begin; only a [RunJob] without an overwrite
+    ///     has any
     record Definition(
             TransactionId id,
             EntryStamp submission,
             SubmitFileLoad request,
             TableDescriptor table,
-            List<PartitionId> stagedPartitionIds) {}
+            List<PartitionId> stagedPartitionIds,
+            List<TableDescriptor> otherTables) {
+        List<TableDescriptor> listTables() {
+            return Stream.concat(Stream.of(table), otherTables.stream()).toList();
+        }
+    }
 
     private final Definition definition;
     private final SplitTracker splits;
+    private final Map<TableId, TableDescriptor> tablesById;
     private long revision;
 
     /// Not replicated: the leader's driver sets it.
@@ -36,6 +51,7 @@ abstract sealed class FileLoadJob permits RunJob, StagingJob {
     FileLoadJob(Definition definition, SplitTracker splits) {
         this.definition = definition;
         this.splits = splits;
+        this.tablesById = Maps.uniqueIndex(definition.listTables(), TableDescriptor::id);
     }
 
     abstract int getFileCount();
@@ -62,8 +78,25 @@ abstract sealed class FileLoadJob permits RunJob, StagingJob {
         return definition.request().spec();
     }
 
+    /// Returns that of the first table.
     final TableSchema getSchema() {
         return definition.table().getSchema();
+    }
+
+    /// Returns that of the table of `partition`.
+    final TableSchema getSchema(PartitionState partition) {
+        return requireNonNull(tablesById.get(partition.getTable().getId())).getSchema();
+    }
+
+    final boolean hasTable(TableId tableId) {
+        return tablesById.containsKey(tableId);
+    }
+
+    /// Returns the table that gets the rows of a split.
+    final TableDescriptor readTable(int splitIndex) {
+        return definition.otherTables().isEmpty()
+                ? definition.table()
+                : definition.listTables().get(readSplit(splitIndex).getTableIndex());
     }
 
     final SplitTracker getSplits() {

@@ -86,14 +86,13 @@ public final class FileLoadJobs {
     }
 
     public boolean isLoadingTable(TableId tableId) {
-        return runningJobs.values().stream()
-                .anyMatch(job -> job.getDefinition().table().id().equals(tableId));
+        return runningJobs.values().stream().anyMatch(job -> job.hasTable(tableId));
     }
 
     /// Erases the errors and rejected rows in the statuses of the table's ended jobs.
     public void eraseErrors(TableId tableId) {
         for (FileLoadStatus status : List.copyOf(endedJobs.values())) {
-            if (status.transaction().tableId().equals(tableId)) {
+            if (status.transaction().listTableIds().contains(tableId)) {
                 putStatus(status.withErasedErrors());
             }
         }

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.fileload;
 
+import com.google.common.collect.Lists;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.SizeLimit;
 import io.cinder.protocol.fileload.FileLoadSpec;
@@ -7,6 +8,7 @@ import io.cinder.protocol.fileload.InputFile;
 import io.cinder.protocol.fileload.SubmitFileLoad;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
+import java.util.List;
 import java.util.Objects;
 
 /// Keeps the definitions of the running file loads within the heap. Confined to the event loop.
@@ -21,7 +23,11 @@ record FileLoadSizeCheck(CatalogState catalog, FileLoadJobs jobs) {
 
     void checkSubmission(SubmitFileLoad command) {
         TableDescriptor table = catalog.getTable(command.begin().tableId()).getDescriptor();
-        long totalBytes = estimateSizeBytes(command, table);
+        long totalBytes = estimateSizeBytes(
+                command,
+                Lists.transform(
+                        command.begin().listTargets(),
+                        target -> catalog.getTable(target.tableId()).getDescriptor()));
         for (FileLoadJob job : jobs.getRunningJobs()) {
             FileLoadJob.Definition running = job.getDefinition();
             if (running.table().databaseId().equals(table.databaseId())
@@ -29,14 +35,16 @@ record FileLoadSizeCheck(CatalogState catalog, FileLoadJobs jobs) {
                             running.request().begin().label(), command.begin().label())) {
                 return;
             }
-            totalBytes += estimateSizeBytes(running.request(), running.table());
+            totalBytes += estimateSizeBytes(running.request(), running.listTables());
         }
         TOTAL_BYTES.checkValue(totalBytes);
     }
 
-    private static long estimateSizeBytes(SubmitFileLoad request, TableDescriptor table) {
+    private static long estimateSizeBytes(SubmitFileLoad request, List<TableDescriptor> tables) {
         FileLoadSpec spec = request.spec();
-        long sizeBytes = table.definition().computeSizeBytes()
+        long sizeBytes = tables.stream()
+                        .mapToLong(table -> table.definition().computeSizeBytes())
+                        .sum()
                 + TableDefinition.computePropertyBytes(spec.sourceProperties())
                 + spec.inputOptions().stream()
                         .mapToLong(TableDefinition::computePropertyBytes)

@@ -3,18 +3,23 @@ package io.cinder.coordinator.fileload;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.fileload.MergeInputs.TabletTask;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.fileload.FileTask;
 import io.cinder.protocol.membership.NodeIncarnation;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CommitTransaction.Acknowledgement;
 import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.protocol.transaction.TableWrite;
 import io.cinder.protocol.transaction.TabletManifest;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -194,16 +199,25 @@ final class MergePhase {
     CommitTransaction createCommit() {
         List<TabletManifest> parts = new ArrayList<>();
         Map<NodeIncarnation, BitSet> partIndexes = new LinkedHashMap<>();
-        for (TabletState tablet : tablets) {
-            TabletManifest manifest = requireNonNull(manifests.get(tablet.getId()));
-            if (manifest.rowCount() > 0) {
-                context.nodes().getIncarnations(tablet.getPlacement().getCurrentNodeIds()).stream()
-                        .filter(node -> mergedReplicas.containsKey(new ReplicaKey(node, tablet.getId())))
-                        .forEach(node -> partIndexes
-                                .computeIfAbsent(node, _ -> new BitSet())
-                                .set(parts.size()));
-                parts.add(manifest);
+        FileLoadJob.Definition definition = job.getDefinition();
+        ListMultimap<TableId, TabletState> tabletsByTable = Multimaps.index(
+                tablets, tablet -> tablet.getPartition().getTable().getId());
+        List<TableWrite> writes = new ArrayList<>();
+        for (TableDescriptor table : definition.listTables()) {
+            int firstPartIndex = parts.size();
+            for (TabletState tablet : tabletsByTable.get(table.id())) {
+                TabletManifest manifest = requireNonNull(manifests.get(tablet.getId()));
+                if (manifest.rowCount() > 0) {
+                    context.nodes().getIncarnations(tablet.getPlacement().getCurrentNodeIds()).stream()
+                            .filter(node -> mergedReplicas.containsKey(new ReplicaKey(node, tablet.getId())))
+                            .forEach(node -> partIndexes
+                                    .computeIfAbsent(node, _ -> new BitSet())
+                                    .set(parts.size()));
+                    parts.add(manifest);
+                }
             }
+            writes.add(new TableWrite(
+                    table.id(), table.getSchema().version(), List.copyOf(parts.subList(firstPartIndex, parts.size()))));
         }
         LoadCounters counters = job.getSplits().getCounters();
         long mergedRowCount = parts.stream().mapToLong(TabletManifest::rowCount).sum();
@@ -212,18 +226,16 @@ final class MergePhase {
                 "The tablets have %s rows, but the splits have %s",
                 mergedRowCount,
                 counters.loadedRowCount());
-        FileLoadJob.Definition definition = job.getDefinition();
-        return new CommitTransaction(
+        return CommitTransaction.of(
                 job.getId(),
-                definition.table().id(),
                 definition.request().begin().label(),
-                definition.table().getSchema().version(),
                 definition.request().fingerprint(),
                 counters,
-                parts,
+                writes,
                 partIndexes.entrySet().stream()
                         .map(entry -> new Acknowledgement(entry.getKey(), entry.getValue()))
-                        .toList());
+                        .toList(),
+                null);
     }
 
     /// Merges precede copies, because other replicas wait for them.

@@ -6,6 +6,7 @@ import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.fileload.MergeInputs.TabletTask;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.fileload.FileTask;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,10 +23,10 @@ final class RunMergeInputs implements MergeInputs {
         this.job = job;
         for (TabletId tabletId : job.getTotalsByTablet().keySet()) {
             TabletState tablet = job.findWritableTablet(tabletId).orElseThrow();
-            if (job.getSchema().hasSharedTablets()) {
+            if (getSchema(tablet).hasSharedTablets()) {
                 tablets.add(tablet);
             } else {
-                MergeInputs.checkBucketCount(tablet.getPartition(), job.getSchema());
+                MergeInputs.checkBucketCount(tablet.getPartition(), getSchema(tablet));
                 tablets.addAll(tablet.getPartition().getTablets());
             }
         }
@@ -38,13 +39,16 @@ final class RunMergeInputs implements MergeInputs {
 
     @Override
     public boolean isMergeShared(TabletState tablet) {
-        return !job.getSchema().hasSharedTablets()
+        return !getSchema(tablet).hasSharedTablets()
                 || requireNonNull(job.getTotalsByTablet().get(tablet.getId())).stagedBytes() >= MIN_SHARED_MERGE_BYTES;
     }
 
     @Override
     public boolean canShareTask(TabletState first, TabletState second) {
-        return true;
+        return first.getPartition()
+                .getTable()
+                .getId()
+                .equals(second.getPartition().getTable().getId());
     }
 
     @Override
@@ -52,14 +56,18 @@ final class RunMergeInputs implements MergeInputs {
         return new FileTask.AssembleParts(
                 job.getId(),
                 job.getRevision(),
-                job.getSchema(),
+                getSchema(tasks.getFirst().tablet()),
                 tasks.stream().map(this::createPart).toList());
+    }
+
+    private TableSchema getSchema(TabletState tablet) {
+        return job.getSchema(tablet.getPartition());
     }
 
     private FileTask.Part createPart(TabletTask task) {
         TabletState tablet = task.tablet();
         PartitionState partition = tablet.getPartition();
-        return job.getSchema().hasSharedTablets()
+        return getSchema(tablet).hasSharedTablets()
                 ? new FileTask.Part(partition.getKey(), tablet.getId(), task.toBucket(0))
                 : new FileTask.Part(
                         partition.getKey(),

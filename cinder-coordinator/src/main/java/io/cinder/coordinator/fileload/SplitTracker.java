@@ -86,9 +86,7 @@ final class SplitTracker {
             completedCount++;
             completedBytes += split.sizeBytes;
         } else {
-            LoadCounters old = replaced.counters();
-            counters = counters.plus(new LoadCounters(
-                    -old.loadedRowCount(), -old.rejectedRowCount(), -old.unselectedRowCount(), -old.inputBytes()));
+            counters = counters.minus(replaced.counters());
         }
         counters = counters.plus(result.counters());
         split.hasResult = true;

@@ -15,6 +15,7 @@ import io.cinder.protocol.fileload.AssignTablets.PartitionRows;
 import io.cinder.protocol.membership.DiskReserve;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.metadata.Stripes;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.CreatePartitions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -97,7 +98,8 @@ final class TabletAssigner {
         if (!jobs.isRunning(job.getId())) {
             throw FileLoadJobs.createEndedError(job.getId());
         }
-        LongFunction<Optional<PartitionState>> findPartition = createPartitionLookup();
+        TableDescriptor table = job.readTable(request.splitIndex());
+        LongFunction<Optional<PartitionState>> findPartition = createPartitionLookup(table);
         List<Long> missingKeys = request.partitions().stream()
                 .map(PartitionRows::partitionKey)
                 .filter(key -> findPartition.apply(key).isEmpty())
@@ -107,7 +109,7 @@ final class TabletAssigner {
                 // The refusal of another task's partitions does not concern this one.
                 return creation.handle((_, _) -> request).thenCompose(this::assignTablets);
             }
-            creation = createPartitions(missingKeys);
+            creation = createPartitions(table, missingKeys);
             return creation.thenCompose(_ -> assignTablets(request));
         }
         Map<Long, TabletState> previousTablets = job.findPreviousTablets(request.splitIndex());
@@ -128,9 +130,9 @@ final class TabletAssigner {
         return CompletableFuture.completedFuture(new AssignTablets.Response(destinations));
     }
 
-    private LongFunction<Optional<PartitionState>> createPartitionLookup() {
+    private LongFunction<Optional<PartitionState>> createPartitionLookup(TableDescriptor table) {
         if (job.getSpec().overwrite() == null) {
-            return context.catalog().getTable(job.getDefinition().table().id())::findPartition;
+            return context.catalog().getTable(table.id())::findPartition;
         }
         Map<Long, PartitionState> staged = Maps.uniqueIndex(jobs.getStagedPartitions(job), PartitionState::getKey);
         return key -> Optional.ofNullable(staged.get(key));
@@ -138,22 +140,23 @@ final class TabletAssigner {
 
     /// A refusal does not end the job, because the rows may stem from a wrong guess of a record boundary. The task
     /// reports it as an error of its input.
-    private CompletableFuture<?> createPartitions(List<Long> missingKeys) {
+    private CompletableFuture<?> createPartitions(TableDescriptor table, List<Long> missingKeys) {
         if (job.getSpec().overwrite() != null) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT, "The files have rows outside the partitions to overwrite");
         }
         FileLoadCommands.checkLimit(
                 "new partitions", (long) newPartitionCount + missingKeys.size(), MAX_NEW_PARTITION_COUNT);
-        int count = Math.clamp(MAX_CREATED_TABLETS_PER_COMMAND / job.getSchema().bucketCount(), 1, missingKeys.size());
+        int count =
+                Math.clamp(MAX_CREATED_TABLETS_PER_COMMAND / table.getSchema().bucketCount(), 1, missingKeys.size());
         return context.batcher()
-                .submitCommand(
-                        new CreatePartitions(job.getId(), missingKeys.subList(0, count), /* dropsIfUnused= */ true))
+                .submitCommand(new CreatePartitions(
+                        job.getId(), missingKeys.subList(0, count), /* dropsIfUnused= */ true, table.id()))
                 .thenRun(() -> newPartitionCount += count);
     }
 
     private TabletState chooseTablet(PartitionState partition, PartitionRows rows, NodeId nodeId) {
-        if (!job.getSchema().hasSharedTablets()) {
+        if (!job.getSchema(partition).hasSharedTablets()) {
             return partition.getTablets().getFirst();
         }
         PartitionLoad load = getLoad(partition);
@@ -221,7 +224,7 @@ final class TabletAssigner {
                                 Math.max(MAX_CREATED_TABLETS_PER_COMMAND, partition.getBucketCount())),
                         Stripes.MAX_TABLET_COUNT - partition.getTablets().size())
                 / partition.getBucketCount();
-        if (stripeCount > 0 && job.getSchema().hasSharedTablets() && !load.isAddingStripes) {
+        if (stripeCount > 0 && job.getSchema(partition).hasSharedTablets() && !load.isAddingStripes) {
             load.isAddingStripes = true;
             // After a refusal, the job continues with the tablets that it has.
             Futures.addCallback(

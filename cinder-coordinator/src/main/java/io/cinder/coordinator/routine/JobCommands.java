@@ -95,7 +95,7 @@ final class JobCommands {
     private void pauseUnauthorizedJobs() {
         for (RoutineLoadJob job : jobs.streamActiveJobs().toList()) {
             authorizer
-                    .findDenial(job.userName(), Privilege.LOAD, job.tableId())
+                    .findDenial(job.userName(), Privilege.LOAD, job.listTableIds())
                     .filter(_ -> job.state() == State.RUNNING)
                     .ifPresent(denial -> jobs.setState(job, State.PAUSED, denial));
         }
@@ -103,6 +103,8 @@ final class JobCommands {
 
     private void createJob(CreateRoutineLoad command) {
         authorizer.checkPrivilege(command.userName(), Privilege.ADMIN, command.tableId());
+        JobAuthorizer.checkAbsent(authorizer.findDenial(
+                command.userName(), Privilege.LOAD, command.spec().childTableIds()));
         DatabaseId databaseId =
                 catalog.getTable(command.tableId()).getDescriptor().databaseId();
         if (jobs.hasActiveJob(databaseId, command.name())) {
@@ -135,6 +137,8 @@ final class JobCommands {
                         ErrorCode.INVALID_ARGUMENT,
                         "Only a paused routine load can be altered, by one statement at a time"));
         authorizer.checkPrivilege(command.userName(), Privilege.ADMIN, job.tableId());
+        JobAuthorizer.checkAbsent(authorizer.findDenial(
+                command.userName(), Privilege.LOAD, command.spec().childTableIds()));
         RoutineLoadJob altered = job.withDefinition(command.userName(), store.getLogIndexFromLevel3(), command.spec())
                 .withColumnTypes(jobs.listColumnTypes(job.tableId()));
         if (!OffsetStore.Key.of(altered).equals(OffsetStore.Key.of(job))
@@ -176,7 +180,7 @@ final class JobCommands {
                         ErrorCode.JOB_NOT_FOUND,
                         "The routine load with jobId=%d has stopped".formatted(command.jobId())));
         if (command.state() == State.RUNNING) {
-            authorizer.checkPrivilege(job.userName(), Privilege.LOAD, job.tableId());
+            JobAuthorizer.checkAbsent(authorizer.findDenial(job.userName(), Privilege.LOAD, job.listTableIds()));
         }
         if (job.state() != command.state()) {
             jobs.setState(

@@ -43,8 +43,8 @@ final class JobStatistics {
         RoutineLoadSpec.ErrorTolerance tolerance = job.spec().errorTolerance();
         LoadCounters before = getTotals(job.getId()).window();
         LoadCounters after = before.plus(batch.commit().counters());
-        long allowedCount =
-                Math.min(tolerance.maxRowCount(), (long) (tolerance.maxRatio() * (double) after.getTotalRowCount()));
+        long allowedCount = Math.min(tolerance.maxRowCount(), (long)
+                (tolerance.maxRatio() * (double) (after.getTotalRowCount() - after.childRowCount())));
         int index = Math.clamp(
                 allowedCount - before.rejectedRowCount(),
                 0,

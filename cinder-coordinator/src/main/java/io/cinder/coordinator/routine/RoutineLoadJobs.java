@@ -117,7 +117,7 @@ public final class RoutineLoadJobs {
                     name,
                     table.id(),
                     userName,
-                    job.spec(),
+                    job.spec().withChildTableIds(List.of()),
                     RoutineLoadJob.State.PAUSED,
                     "Restored from a backup",
                     epochMillis,
@@ -131,7 +131,7 @@ public final class RoutineLoadJobs {
     /// Erases the values in the reasons and the skipped records of the table's jobs.
     public void eraseErrors(TableId tableId) {
         for (RoutineLoadJob job : List.copyOf(jobsById.values())) {
-            if (job.tableId().equals(tableId)) {
+            if (job.listTableIds().contains(tableId)) {
                 putJob(job.withRedactedReason());
                 statistics.eraseSkippedValues(job.getId());
             }

@@ -272,15 +272,17 @@ public final class OpenTransactions {
     }
 
     private void indexTransaction(OpenTransaction transaction) {
-        if (transaction.twoPhase() != null
-                && twoPhaseIdsByTable.put(transaction.request().tableId(), transaction.id())) {
-            twoPhaseUserNames.add(transaction.request().userName());
+        OpenTransaction replaced = transactions.put(transaction.id(), transaction);
+        if (transaction.twoPhase() != null) {
+            if (replaced == null || replaced.twoPhase() == null) {
+                twoPhaseUserNames.add(transaction.request().userName());
+            }
+            twoPhaseIdsByTable.remove(BeginTransaction.NO_TABLE_ID, transaction.id());
             transaction
                     .request()
-                    .otherTargets()
+                    .listTargets()
                     .forEach(target -> twoPhaseIdsByTable.put(target.tableId(), transaction.id()));
         }
-        OpenTransaction replaced = transactions.put(transaction.id(), transaction);
         segmentUserNames.add(transaction.request().userName(), transaction.getRecordedSegmentCount());
         if (replaced != null) {
             segmentUserNames.remove(replaced.request().userName(), replaced.getRecordedSegmentCount());

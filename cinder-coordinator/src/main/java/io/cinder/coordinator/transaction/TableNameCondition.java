@@ -14,7 +14,8 @@ import java.util.Optional;
 /// Every begin checks this, because the loader resolves names in a cached catalog. A load that adds rows then follows
 /// its tables through renames. The commit checks again where a rename could change what the client has asked for: the
 /// rows of an overwrite may derive from the table that had the name, and the later statements of an extensible
-/// transaction resolve the name again.
+/// transaction resolve the name again. A two-phase one is checked at each write instead, so that a prepare stays
+/// valid.
 public record TableNameCondition(CatalogState catalog) implements CommitCondition {
     /// Returns the table of `target`, unless it was dropped or has had another name since the loader found it.
     Optional<TableState> findTable(WriteTarget target) {
@@ -36,12 +37,20 @@ public record TableNameCondition(CatalogState catalog) implements CommitConditio
             if (overwrite != null && isRenamedAfter(target, overwrite.unchangedSinceIndex())) {
                 return Optional.of("The table was renamed during the overwrite");
             }
-            if (transaction.request().isExtensible() && isRenamedAfter(target, target.catalogVersion())) {
-                return Optional.of(
-                        "The table with tableId=%s was renamed during the transaction".formatted(target.tableId()));
-            }
         }
-        return Optional.empty();
+        return transaction.twoPhase() == null ? findRename(transaction) : Optional.empty();
+    }
+
+    /// Describes a target of an extensible transaction that has been renamed since it joined.
+    Optional<String> findRename(OpenTransaction transaction) {
+        if (!transaction.request().isExtensible()) {
+            return Optional.empty();
+        }
+        return transaction.request().listTargets().stream()
+                .filter(target -> isRenamedAfter(target, target.catalogVersion()))
+                .findFirst()
+                .map(target ->
+                        "The table with tableId=%s was renamed during the transaction".formatted(target.tableId()));
     }
 
     boolean isRenamedAfter(WriteTarget target, long logIndex) {

@@ -159,17 +159,31 @@ public final class TransactionCommands {
                     ErrorCode.INVALID_TRANSACTION_STATE,
                     "transactionId=%s cannot write to further tables".formatted(transaction.id()));
         }
-        List<TableState> tables =
-                command.targets().stream().map(names::getTable).toList();
-        List<WriteTarget> added = command.targets().stream()
-                .filter(target -> !transaction.hasTarget(target.tableId()))
-                .toList();
-        if (!added.isEmpty()) {
-            OpenTransaction extended = transaction.addTargets(added);
-            checkTargets(transaction.databaseId(), extended.request());
+        OpenTransaction extended = extendTransaction(transaction, command.targets());
+        if (!extended.equals(transaction)) {
             transactions.updateTransaction(extended);
         }
-        return new AddTargets.Response(listLayoutVersions(tables));
+        return new AddTargets.Response(listLayoutVersions(Lists.transform(command.targets(), names::getTable)));
+    }
+
+    /// Returns `transaction` with those of `targets` that it lacks, or throws. It changes no state.
+    OpenTransaction extendTransaction(OpenTransaction transaction, List<WriteTarget> targets) {
+        targets.forEach(names::getTable);
+        List<WriteTarget> added = targets.stream()
+                .filter(target -> !transaction.hasTarget(target.tableId()))
+                .toList();
+        if (added.isEmpty()) {
+            return transaction;
+        }
+        if (!transaction.request().isExtensible()) {
+            throw new CinderException(
+                    ErrorCode.INVALID_TRANSACTION_STATE,
+                    "transactionId=%s cannot write to further tables, because it began without transaction_type=multi"
+                            .formatted(transaction.id()));
+        }
+        OpenTransaction extended = transaction.addTargets(added);
+        checkTargets(transaction.databaseId(), extended.request());
+        return extended;
     }
 
     private OpenTransaction getOpenTransaction(TransactionId transactionId) {

@@ -13,6 +13,7 @@ import io.cinder.core.id.Label;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.backup.RestoredTransactionIds;
+import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.TabletManifest;
@@ -167,7 +168,9 @@ public record TransactionStatusReader(
     private TransactionStatus.Progress describeProgress(DatabaseId databaseId, TwoPhaseState state) {
         return new TransactionStatus.Progress(
                 state,
-                catalog.findTable(state.commit().tableId()).orElseThrow().getLayoutVersion(),
+                state.commit().tableId().equals(BeginTransaction.NO_TABLE_ID)
+                        ? 0
+                        : catalog.getTable(state.commit().tableId()).getLayoutVersion(),
                 state.commit().listManifests().stream().map(this::describePart).toList(),
                 findLastClosed(databaseId, requireNonNull(state.commit().label()))
                         .isPresent(),
@@ -201,7 +204,8 @@ public record TransactionStatusReader(
                                 && catalog.findTable(record.tableId())
                                         .filter(table -> table.isRenamedAfter(1))
                                         .isPresent(),
-                        record.beginIndex()));
+                        record.beginIndex(),
+                        record.otherTableIds()));
     }
 
     /// The Doris connectors parse this message.

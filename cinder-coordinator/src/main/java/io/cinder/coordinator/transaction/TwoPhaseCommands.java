@@ -2,13 +2,15 @@ package io.cinder.coordinator.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cinder.coordinator.catalog.TableState;
+import com.google.common.collect.Maps;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Fingerprint;
 import io.cinder.core.id.Label;
+import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TableDescriptor;
@@ -16,6 +18,7 @@ import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.protocol.transaction.TableWrite;
+import io.cinder.protocol.transaction.WriteTarget;
 import io.cinder.protocol.twophase.Addressing;
 import io.cinder.protocol.twophase.BeginTwoPhase;
 import io.cinder.protocol.twophase.FinishWrite;
@@ -28,6 +31,7 @@ import io.cinder.protocol.twophase.TwoPhaseState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -90,16 +94,19 @@ public final class TwoPhaseCommands {
     private BeginTwoPhase.Response beginTransaction(BeginTwoPhase command) {
         BeginTransaction begin = command.begin();
         nodes.checkCurrent(begin.loader());
-        List<TableState> tables = commands.getTables(begin);
-        TableDescriptor table = tables.getFirst().getDescriptor();
+        TableDescriptor table = command.databaseId() == null
+                ? commands.getTables(begin).getFirst().getDescriptor()
+                : null;
+        DatabaseId databaseId = table == null ? requireNonNull(command.databaseId()) : table.databaseId();
         Label label = requireNonNull(begin.label());
-        Optional<TransactionStatus> holder = statuses.findLabelHolder(table.databaseId(), label, table.id());
+        Optional<TransactionStatus> holder =
+                statuses.findLabelHolder(databaseId, label, table == null ? null : table.id());
         if (holder.isPresent()) {
             boolean isRepeated = transactions.findByRequest(begin).isPresent();
             return new BeginTwoPhase.Response(
                     isRepeated ? BeginTwoPhase.Outcome.OPENED : BeginTwoPhase.Outcome.LABEL_HELD, holder.get());
         }
-        Optional<TransactionStatus> previous = statuses.findLastClosed(table.databaseId(), label);
+        Optional<TransactionStatus> previous = statuses.findLastClosed(databaseId, label);
         if (command.writer() == null
                 && previous.isPresent()
                 && !previous.get().id().equals(command.previousId())) {
@@ -118,16 +125,20 @@ public final class TwoPhaseCommands {
                     "User '%s' already has the maximum of %d open two-phase transactions; commit or abort those that information_schema.loads lists as PREPARED"
                             .formatted(begin.userName(), MAX_TRANSACTION_COUNT_PER_USER));
         }
-        OpenTransaction transaction = commands.openTransaction(table.databaseId(), begin);
-        List<TableWrite> emptyWrites = tables.stream()
-                .map(target -> new TableWrite(
-                        target.getId(), target.getDescriptor().getSchema().version(), List.of()))
-                .toList();
+        OpenTransaction transaction = commands.openTransaction(databaseId, begin);
         var emptyCommit = CommitTransaction.of(
-                transaction.id(), label, Fingerprint.NONE, LoadCounters.ZERO, emptyWrites, List.of(), null);
+                transaction.id(),
+                label,
+                Fingerprint.NONE,
+                LoadCounters.ZERO,
+                listWrites(transaction, List.of()),
+                List.of(),
+                null);
         boolean hasLevel3 = transactions.getFeatureLevel() >= FeatureLevel.LEVEL_3;
         transactions.setTwoPhaseState(
-                hasLevel3 ? transaction.withOrigin(table.getName(), command.preparedByLoader()) : transaction,
+                hasLevel3 && table != null
+                        ? transaction.withOrigin(table.getName(), command.preparedByLoader())
+                        : transaction,
                 recordAddressing(
                         new TwoPhaseState(
                                 emptyCommit,
@@ -154,11 +165,40 @@ public final class TwoPhaseCommands {
                         "transactionId=%s already has the maximum of %d loads"
                                 .formatted(transaction.id(), MAX_WRITE_COUNT));
             }
+            Optional<String> rename = new TableNameCondition(statuses.catalog()).findRename(transaction);
+            if (rename.isPresent()) {
+                transactions.abortTransaction(transaction, rename.get());
+                return;
+            }
+            OpenTransaction extended = commands.extendTransaction(transaction, command.targets());
+            TwoPhaseState state = twoPhase.state();
+            if (!extended.equals(transaction)) {
+                state = state.withWrites(listWrites(extended, state.commit().listWrites()));
+            }
             transactions.setTwoPhaseState(
-                    transaction,
-                    recordAddressing(twoPhase.state().withWriter(command.writer()), command.addressing()),
+                    extended,
+                    recordAddressing(state.withWriter(command.writer()), command.addressing()),
                     twoPhase.idleTimeout());
         });
+    }
+
+    /// Returns one write for each target: that of `earlierWrites`, or else an empty one.
+    private List<TableWrite> listWrites(OpenTransaction transaction, List<TableWrite> earlierWrites) {
+        Map<TableId, TableWrite> writesByTable = Maps.uniqueIndex(earlierWrites, TableWrite::tableId);
+        return transaction.request().listTargets().stream()
+                .map(WriteTarget::tableId)
+                .map(tableId -> writesByTable.containsKey(tableId)
+                        ? writesByTable.get(tableId)
+                        : new TableWrite(
+                                tableId,
+                                statuses.catalog()
+                                        .findTable(tableId)
+                                        .map(table -> table.getDescriptor()
+                                                .getSchema()
+                                                .version())
+                                        .orElse(0),
+                                List.of()))
+                .toList();
     }
 
     /// The limits do not count the load itself, so the next one is refused before it writes segments, which would take

@@ -8,6 +8,7 @@ import io.cinder.core.id.TableId;
 import io.cinder.protocol.user.Grant;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
+import java.util.List;
 import java.util.Optional;
 
 /// Checks the owners of jobs, which outlast the statements that nodes authorize. Confined to the event loop.
@@ -27,6 +28,13 @@ public record JobAuthorizer(UserRegistry users, CatalogState catalog) {
                         userName, privilege, catalog.getCatalog().getDatabaseName(table), table.getName()))
                 .map(table -> "Access denied: the job's owner '%s' needs the %s privilege on table '%s'"
                         .formatted(userName, privilege, table.getName()));
+    }
+
+    /// Returns the first denial for any of the tables.
+    public Optional<String> findDenial(String userName, Privilege privilege, List<TableId> tableIds) {
+        return tableIds.stream()
+                .flatMap(tableId -> findDenial(userName, privilege, tableId).stream())
+                .findFirst();
     }
 
     /// Returns why the user lacks `required`, or a wider grant.

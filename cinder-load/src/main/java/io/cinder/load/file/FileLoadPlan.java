@@ -2,6 +2,7 @@ package io.cinder.load.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Fingerprint;
@@ -37,9 +38,22 @@ import java.util.stream.Collectors;
 /// @param inputOptions see [FileLoadSpec#inputOptions]
 /// @param fingerprint covers the options that determine rows, and each file's path, size and version; no
 ///     credentials
-public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFile> files, Fingerprint fingerprint) {
+/// @param tableIndexes see [FileLoadSpec#tableIndexes]
+public record FileLoadPlan(
+        List<Map<String, String>> inputOptions,
+        List<List<Integer>> tableIndexes,
+        List<InputFile> files,
+        Fingerprint fingerprint) {
     /// Files that are read with the same options. A job reads a file once for each distinct set of options.
-    public record DataDescription(List<String> patterns, Map<String, String> options) {}
+    ///
+    /// @param tableIndexes those of its table and of its child tables, among the tables of the job
+    public record DataDescription(List<String> patterns, Map<String, String> options, List<Integer> tableIndexes) {
+        public DataDescription(List<String> patterns, Map<String, String> options) {
+            this(patterns, options, List.of(0));
+        }
+    }
+
+    private record OptionsKey(Map<String, String> options, List<Integer> tableIndexes) {}
 
     /// The heap size of the objects that describe a file, without its strings.
     private static final int FILE_OVERHEAD_BYTES = 300;
@@ -53,8 +67,10 @@ public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFil
     /// @param normalizedForm is equal for options that yield the same rows
     private record ResolvedOptions(
             int index, String canonicalForm, String normalizedForm, boolean isParquet, boolean isSplittable) {
-        static ResolvedOptions of(int index, Map<String, String> options, InputPlan plan) {
-            String pathColumns = "\0" + options.getOrDefault(FileOptions.COLUMNS_FROM_PATH, "");
+        /// @param tableName empty in a job with one table
+        static ResolvedOptions of(int index, Map<String, String> options, InputPlan plan, String tableName) {
+            String pathColumns = "\0" + options.getOrDefault(FileOptions.COLUMNS_FROM_PATH, "")
+                    + (tableName.isEmpty() ? "" : "\0" + tableName.toLowerCase(Locale.ROOT));
             return new ResolvedOptions(
                     index,
                     plan.getOptions().getCanonicalForm() + pathColumns,
@@ -67,7 +83,7 @@ public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFil
 
     public static FileLoadPlan create(
             FileSource source, List<DataDescription> descriptions, TableDefinition table, String mode) {
-        return create(source, descriptions, table, mode, _ -> {});
+        return create(source, descriptions, List.of(table), mode, _ -> {});
     }
 
     /// Lists the files and checks their options against the table. It blocks.
@@ -77,24 +93,28 @@ public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFil
     public static FileLoadPlan create(
             FileSource source,
             List<DataDescription> descriptions,
-            TableDefinition table,
+            List<TableDefinition> tables,
             String mode,
             LongConsumer addMemoryBytes) {
-        Map<Map<String, String>, ResolvedOptions> resolvedOptions = new LinkedHashMap<>();
+        Map<OptionsKey, ResolvedOptions> resolvedOptions = new LinkedHashMap<>();
         List<InputFile> files = new ArrayList<>();
         Map<FileRead, String> urisByRead = new HashMap<>();
         var hasher = new FingerprintHasher("FILES " + mode);
         var formatCheck = new TableFormatCheck(source);
         for (DataDescription description : descriptions) {
+            List<Integer> tableIndexes = description.tableIndexes();
+            List<TableDefinition> targets = Lists.transform(tableIndexes, tables::get);
+            int firstFileIndex = files.size();
             for (ListedFile listed : listFiles(source, description, addMemoryBytes)) {
                 SourceFile file = listed.file();
                 ResolvedOptions options = resolvedOptions.computeIfAbsent(
-                        FileOptions.resolveOptions(file.uri(), description.options()),
-                        stated -> ResolvedOptions.of(
+                        new OptionsKey(FileOptions.resolveOptions(file.uri(), description.options()), tableIndexes),
+                        key -> ResolvedOptions.of(
                                 resolvedOptions.size(),
-                                stated,
-                                FileOptions.createEncoder(stated, table, file.uri(), Instant.now())
-                                        .getPlan()));
+                                key.options(),
+                                FileOptions.createEncoder(key.options(), targets, file.uri(), Instant.now())
+                                        .getPlan(),
+                                tables.size() == 1 ? "" : targets.getFirst().name()));
                 String earlierUri;
                 try {
                     if (options.isParquet() && listed.hasWildcard()) {
@@ -109,7 +129,7 @@ public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFil
                     checkSameUri(earlierUri, file.uri());
                     continue;
                 }
-                files.add(new InputFile(file, options.index(), options.isSplittable()));
+                files.add(new InputFile(file, options.index(), options.isSplittable(), tableIndexes.getFirst()));
                 checkFileCount(files.size(), file.uri());
                 byte[] identity = String.join(
                                 "\0",
@@ -121,8 +141,23 @@ public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFil
                         .getBytes(UTF_8);
                 hasher.addPayload(identity, 0, identity.length);
             }
+            List<InputFile> parentEntries = List.copyOf(files.subList(firstFileIndex, files.size()));
+            for (int childIndex : tableIndexes.subList(1, tableIndexes.size())) {
+                checkFileCount(
+                        files.size() + parentEntries.size(),
+                        description.patterns().getFirst());
+                parentEntries.forEach(entry -> files.add(entry.withTableIndex(childIndex)));
+            }
         }
-        return new FileLoadPlan(List.copyOf(resolvedOptions.keySet()), files, hasher.getFingerprint());
+        return new FileLoadPlan(
+                resolvedOptions.keySet().stream().map(OptionsKey::options).toList(),
+                tables.size() == 1
+                        ? List.of()
+                        : resolvedOptions.keySet().stream()
+                                .map(OptionsKey::tableIndexes)
+                                .toList(),
+                files,
+                hasher.getFingerprint());
     }
 
     /// Returns fingerprint version 2, which also covers the encoding of each file.
@@ -143,8 +178,7 @@ public record FileLoadPlan(List<Map<String, String>> inputOptions, List<InputFil
         List<InputFile> limitedFiles = new ArrayList<>();
         for (InputFile file : files) {
             try {
-                limitedFiles.add(
-                        new InputFile(source.limitChangeTime(file.source()), file.optionsIndex(), file.isSplittable()));
+                limitedFiles.add(file.withSource(source.limitChangeTime(file.source())));
             } catch (IOException failure) {
                 throw createListingFailure(file.source().uri(), failure);
             }

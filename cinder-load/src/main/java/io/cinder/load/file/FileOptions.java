@@ -23,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -90,9 +91,15 @@ public final class FileOptions {
     }
 
     static RowEncoder createEncoder(
-            Map<String, String> options, TableDefinition table, String uri, Instant currentTime) {
+            Map<String, String> options, List<TableDefinition> tables, String uri, Instant currentTime) {
         InputOptions input = InputOptions.parse(options, InputDialect.NATIVE);
-        return new RowEncoder(input, bindPathDefaults(table, input, uri), parsePathColumns(options, uri), currentTime);
+        return new RowEncoder(
+                input,
+                tables.stream()
+                        .map(table -> bindPathDefaults(table, input, uri))
+                        .toList(),
+                parsePathColumns(options, uri),
+                currentTime);
     }
 
     /// Makes the value of each directory `name=value` the default of the column with that name. Hive and Spark omit

@@ -82,7 +82,14 @@ final class SplitReader implements AutoCloseable {
         this.task = task;
         this.source = source;
         this.startOffset = Objects.requireNonNullElse(task.recordOffset(), UNKNOWN_OFFSET);
-        this.counters = new LoadCounters(0, 0, 0, task.split().getSizeBytes());
+        long childEntryBytes = new FileSplit(
+                        task.split().files().stream()
+                                .filter(task.spec()::isChildEntry)
+                                .toList(),
+                        task.split().startOffset(),
+                        task.split().endOffset())
+                .getSizeBytes();
+        this.counters = new LoadCounters(0, 0, 0, task.split().getSizeBytes() - childEntryBytes);
     }
 
     boolean hasRemaining() {
@@ -163,9 +170,10 @@ final class SplitReader implements AutoCloseable {
     private ChunkSequence openFile(InputFile file) throws IOException {
         RowEncoder encoder = FileOptions.createEncoder(
                         task.spec().inputOptions().get(file.optionsIndex()),
-                        task.table(),
+                        task.listTables(file),
                         file.source().uri(),
                         task.submitTime())
+                .selectTable(task.spec().listTableIndexes(file.optionsIndex()).indexOf(file.tableIndex()))
                 .advancePosition(RowPositions.getFirstPosition(
                                 task.attempt() == null ? 0 : task.attempt().splitIndex())
                         + counters.loadedRowCount());
@@ -201,7 +209,12 @@ final class SplitReader implements AutoCloseable {
         } else if (result.fatalError() != null) {
             error = describeRow(file, result.fatalError());
         }
-        counters = counters.plus(chunk.countRows());
+        LoadCounters added = chunk.countRows();
+        // The parent's entry counts the records that are not loaded.
+        counters = counters.plus(
+                task.spec().isChildEntry(file)
+                        ? new LoadCounters(added.loadedRowCount(), 0, 0, 0, added.childRowCount())
+                        : added);
         lineCount += result.lineCount();
     }
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -48,6 +49,7 @@ public final class NestedEncoder {
     private final RowMapping mapping;
     private final List<List<ViewAggregator>> viewsByTable;
     private final long firstPosition;
+    private final IntPredicate isEncodedTable;
     private final TaskWorkspace workspace;
 
     /// The offsets of the records with an invalid element.
@@ -60,12 +62,18 @@ public final class NestedEncoder {
     private boolean isPassValid;
 
     /// @param viewsByTable those of the parent table, and then those of each child table
+    /// @param isEncodedTable selects by index the tables that get segments; the rows of the others are only checked
     /// @param firstPosition see [ChunkOutput]
     public NestedEncoder(
-            RowMapping mapping, List<List<ViewAggregator>> viewsByTable, long firstPosition, TaskWorkspace workspace) {
+            RowMapping mapping,
+            List<List<ViewAggregator>> viewsByTable,
+            IntPredicate isEncodedTable,
+            long firstPosition,
+            TaskWorkspace workspace) {
         this.mapping = mapping;
         this.viewsByTable = viewsByTable;
         this.firstPosition = firstPosition;
+        this.isEncodedTable = isEncodedTable;
         this.workspace = workspace;
     }
 
@@ -180,7 +188,7 @@ public final class NestedEncoder {
     }
 
     private void encodeRows(int tableIndex, ColumnBatch rows, RowTransformer transformer) {
-        if (!isPassValid) {
+        if (!isPassValid || !isEncodedTable.test(tableIndex)) {
             return;
         }
         ChunkOutput output = outputs.get(tableIndex);

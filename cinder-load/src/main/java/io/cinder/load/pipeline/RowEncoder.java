@@ -21,12 +21,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /// Turns the records of one input into segments of a table. Immutable, and shared by the tasks of a load.
 public final class RowEncoder {
     private final RowMapping mapping;
     private final List<List<ViewAggregator>> viewsByTable;
+    private final IntPredicate isEncodedTable;
     private final long firstPosition;
 
     /// Throws if `options` do not fit `table`. See [RowMapping#create] for its cost.
@@ -51,10 +53,16 @@ public final class RowEncoder {
                 (name, value) -> extraColumns.add(new Column(0, name, DataType.STRING, value == null, value)));
         mapping = RowMapping.create(options, tables, extraColumns, currentTime).checkRounding();
         viewsByTable = Collections.nCopies(tables.size(), List.of());
+        isEncodedTable = _ -> true;
         firstPosition = 0;
     }
 
-    private RowEncoder(RowMapping mapping, List<List<ViewAggregator>> viewsByTable, long firstPosition) {
+    private RowEncoder(
+            RowMapping mapping,
+            List<List<ViewAggregator>> viewsByTable,
+            IntPredicate isEncodedTable,
+            long firstPosition) {
+        this.isEncodedTable = isEncodedTable;
         this.firstPosition = firstPosition;
         this.mapping = mapping;
         this.viewsByTable = viewsByTable;
@@ -62,13 +70,18 @@ public final class RowEncoder {
 
     /// Returns an encoder whose segments carry the deltas of `newViews`, which has a list for each table.
     RowEncoder withViews(List<List<ViewAggregator>> newViews) {
-        return new RowEncoder(mapping, newViews, firstPosition);
+        return new RowEncoder(mapping, newViews, isEncodedTable, firstPosition);
+    }
+
+    /// Returns an encoder that checks the rows of all tables, and has segments only for the one with `tableIndex`.
+    public RowEncoder selectTable(int tableIndex) {
+        return new RowEncoder(mapping, viewsByTable, index -> index == tableIndex, firstPosition);
     }
 
     /// Returns an encoder for the rows that follow at most `rowCount` others. In a key table, the rows of a chunk take
     /// consecutive positions from that of its encoder.
     public RowEncoder advancePosition(long rowCount) {
-        return new RowEncoder(mapping, viewsByTable, firstPosition + rowCount);
+        return new RowEncoder(mapping, viewsByTable, isEncodedTable, firstPosition + rowCount);
     }
 
     ChunkOutput openOutput(TaskWorkspace workspace) {
@@ -96,7 +109,7 @@ public final class RowEncoder {
 
     public EncodedChunk encodeChunk(InputChunk chunk, TaskWorkspace workspace) {
         if (!mapping.getChildren().isEmpty()) {
-            return new NestedEncoder(mapping, viewsByTable, firstPosition, workspace)
+            return new NestedEncoder(mapping, viewsByTable, isEncodedTable, firstPosition, workspace)
                     .encodeRecords(
                             (batch, maxRowCount, onBatchFull) ->
                                     workspace.parser.parseChunk(chunk, batch, maxRowCount, onBatchFull),

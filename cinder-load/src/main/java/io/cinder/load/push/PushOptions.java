@@ -45,7 +45,6 @@ public record PushOptions(
     private record UnsupportedOption(String name, String neutralValue) {}
 
     private static final List<UnsupportedOption> UNSUPPORTED_OPTIONS = List.of(
-            new UnsupportedOption("transaction_type", ""),
             new UnsupportedOption("temporary_partitions", ""),
             new UnsupportedOption("negative", "false"),
             new UnsupportedOption("sql", ""),

@@ -15,6 +15,7 @@ import io.cinder.load.pipeline.InputQueue;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.protocol.transaction.WriteTarget;
 import io.cinder.protocol.twophase.Addressing;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.protocol.user.Privilege;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -99,14 +101,51 @@ public final class PushService {
     /// @param isAbandoned whether the client has disconnected; it would never learn the ID, so the push aborts
     public CompletableFuture<PushReport> prepareRows(
             PushRequest request, InputQueue body, BooleanSupplier isAbandoned) {
-        return runPush(request, () -> new TwoPhasePush(loader, request, body, null, Addressing.ID, isAbandoned));
+        return runPush(
+                request, () -> new TwoPhasePush(loader, request, body, null, List.of(), Addressing.ID, isAbandoned));
     }
 
     /// Like [#startPush], but adds the rows to a two-phase transaction. It fails if `target` is outdated. The
     /// caller has checked that `request` names its table.
     public CompletableFuture<PushReport> appendRows(
             PushRequest request, InputQueue body, TransactionStatus target, Addressing addressing) {
-        return runPush(request, () -> new TwoPhasePush(loader, request, body, target, addressing, () -> false));
+        return runPush(
+                request, () -> new TwoPhasePush(loader, request, body, target, List.of(), addressing, () -> false));
+    }
+
+    /// Like [#appendRows], for a multi-table transaction, which the tables of `request` join.
+    ///
+    /// Clients send the loads of their tables at the same time, so a load without a sequence number waits for the
+    /// others. It does so before its admission, because the running load may need its grant.
+    public CompletableFuture<PushReport> appendTableRows(
+            PushRequest request, InputQueue body, TransactionStatus target, Addressing addressing) {
+        return Futures.callOnEventLoop(scheduler, () -> {
+                    List<WriteTarget> tables = loader.transactions().resolveTargets(request.toTransactionRequest());
+                    Function<TransactionStatus, TwoPhasePush> createPush =
+                            status -> new TwoPhasePush(loader, request, body, status, tables, addressing, () -> false);
+                    if (request.options().sequenceNumber() != null) {
+                        return runOnEventLoop(request, createPush.apply(target));
+                    }
+                    return loader.transactions()
+                            .getTwoPhaseTransactions()
+                            .awaitWrite(
+                                    target,
+                                    addressing,
+                                    tables,
+                                    request.options().timeout())
+                            .thenCompose(write -> runOnEventLoop(
+                                    request,
+                                    createPush.apply(write.earlierStatus()).adoptWrite(write)));
+                })
+                .exceptionally(thrown -> {
+                    CinderException failure = CinderException.from(thrown);
+                    recordRefusal(
+                            request.databaseName(),
+                            request.tableName(),
+                            request.label().text(),
+                            failure);
+                    return PushReport.ofRefusal(failure);
+                });
     }
 
     /// Creates a transaction that begins with its first write.

@@ -7,13 +7,18 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Fingerprint;
 import io.cinder.core.runtime.Futures;
 import io.cinder.load.Loader;
+import io.cinder.load.pipeline.FingerprintHasher;
 import io.cinder.load.pipeline.InputQueue;
 import io.cinder.load.transaction.LoadTransaction;
 import io.cinder.load.transaction.TwoPhaseTransactions;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.LabelState;
+import io.cinder.protocol.transaction.WriteTarget;
 import io.cinder.protocol.twophase.Addressing;
 import io.cinder.protocol.twophase.BeginTwoPhase;
 import io.cinder.protocol.twophase.TransactionStatus;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -26,28 +31,49 @@ import org.jspecify.annotations.Nullable;
 final class TwoPhasePush extends Push {
     private final TwoPhaseTransactions transactions;
     private final @Nullable TransactionStatus target;
+    private final List<WriteTarget> tables;
     private final Addressing addressing;
     private final BooleanSupplier isAbandoned;
     private TwoPhaseTransactions.@Nullable Write write;
 
     /// @param target the open transaction to add the rows to; null to begin one and prepare it
+    /// @param tables the table and the child tables of a load into a multi-table transaction; otherwise empty
     TwoPhasePush(
             Loader loader,
             PushRequest request,
             InputQueue body,
             @Nullable TransactionStatus target,
+            List<WriteTarget> tables,
             Addressing addressing,
             BooleanSupplier isAbandoned) {
         super(loader, request, body);
         this.transactions = loader.transactions().getTwoPhaseTransactions();
         this.target = target;
+        this.tables = tables;
         this.addressing = addressing;
         this.isAbandoned = isAbandoned;
     }
 
+    /// Makes the push responsible for a write that has started before it, and whose status is its target.
+    TwoPhasePush adoptWrite(TwoPhaseTransactions.Write startedWrite) {
+        adoptTransaction(startedWrite.transaction());
+        write = startedWrite;
+        return this;
+    }
+
+    @Override
+    List<TableDescriptor> listTables(LoadTransaction adopted) {
+        if (tables.isEmpty()) {
+            return target == null ? adopted.listTables() : List.of(adopted.getTable());
+        }
+        return tables.stream().map(table -> adopted.getTable(table.tableId())).toList();
+    }
+
     @Override
     void beginTransaction() {
-        if (target == null) {
+        if (write != null) {
+            parseRows(write);
+        } else if (target == null) {
             openTransaction();
         } else {
             joinTransaction(target);
@@ -85,7 +111,8 @@ final class TwoPhasePush extends Push {
             pipeline.skipParsing();
         } else {
             sequence.findGapError()
-                    .ifPresentOrElse(this::failPush, () -> loadInto(transactions.startWrite(status, addressing)));
+                    .ifPresentOrElse(
+                            this::failPush, () -> loadInto(transactions.startWrite(status, addressing, tables)));
         }
     }
 
@@ -96,18 +123,24 @@ final class TwoPhasePush extends Push {
                 startedWrite -> {
                     if (adoptTransaction(startedWrite.transaction())) {
                         write = startedWrite;
-                        parseInput(
-                                /* updatesViews= */ false,
-                                startedWrite.earlierState().writeCount(),
-                                this::writeSegments);
+                        parseRows(startedWrite);
                     }
                 },
                 this::failPush);
     }
 
+    private void parseRows(TwoPhaseTransactions.Write startedWrite) {
+        parseInput(/* updatesViews= */ false, startedWrite.getEarlierState().writeCount(), this::writeSegments);
+    }
+
     @Override
-    void finishTransaction(Fingerprint fingerprint) {
+    void finishTransaction(Fingerprint payload) {
         cancelTimeout();
+        // Equal payloads for different tables are different loads.
+        Fingerprint fingerprint = tables.isEmpty()
+                ? payload
+                : FingerprintHasher.combineWithOperation(
+                        payload, request.tableName().toLowerCase(Locale.ROOT));
         if (target != null && completeIfRepeated(target, fingerprint)) {
             return;
         }

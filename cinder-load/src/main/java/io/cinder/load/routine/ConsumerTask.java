@@ -12,7 +12,6 @@ import io.cinder.load.transaction.CommitOutcome;
 import io.cinder.load.transaction.LoadTransaction;
 import io.cinder.load.transaction.TransactionRequest;
 import io.cinder.load.transform.RowMapping;
-import io.cinder.load.view.ViewAggregator;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.routine.CommitRoutineBatch;
 import io.cinder.protocol.routine.PollRoutineTasks;
@@ -55,7 +54,7 @@ final class ConsumerTask {
     private static final int MIN_BACKLOG_BATCH_COUNT = 10;
 
     /// @param mapping only a worker may call it
-    private record Binding(TaskContext.Target target, Supplier<RowMapping> mapping) {}
+    private record Binding(JobTables target, Supplier<RowMapping> mapping) {}
 
     private final TaskContext context;
     private final RoutineLoadJob job;
@@ -126,9 +125,9 @@ final class ConsumerTask {
 
     /// Runs on a worker. Binding turns `NOW()` into a constant, so a mapping that uses it is bound for each
     /// batch.
-    private Binding bindTarget(TaskContext.Target target) {
-        Function<Instant, RowMapping> mappingAtTime = time -> EventEncoder.createMapping(
-                job.spec(), job.columnNames(), target.table().definition(), time);
+    private Binding bindTarget(JobTables target) {
+        Function<Instant, RowMapping> mappingAtTime =
+                time -> EventEncoder.createMapping(job.spec(), job.columnNames(), target.listDefinitions(), time);
         InstantSource clock = context.loader().node().environment().wallClock();
         RowMapping mapping = mappingAtTime.apply(clock.instant());
         FieldTypeCheck.checkFields(mapping, job.columnTypes(), Set.of());
@@ -177,11 +176,7 @@ final class ConsumerTask {
     /// Halves the records until their segments fit in memory.
     private CompletableFuture<EventEncoder.Result> encodeEvents(Binding binding, PendingEvents events) {
         return context.encodeEvents(
-                        job.spec(),
-                        events,
-                        binding.mapping(),
-                        ViewAggregator.createAggregators(binding.target().table()),
-                        () -> stopped)
+                        job.spec(), events, binding.mapping(), binding.target().createAggregators(), () -> stopped)
                 .exceptionallyCompose(failure -> {
                     ErrorCode code = CinderException.from(failure).getCode();
                     if ((code != ErrorCode.LIMIT_EXCEEDED && code != ErrorCode.OVERLOADED)
@@ -228,20 +223,23 @@ final class ConsumerTask {
         });
     }
 
-    private CompletableFuture<?> loadBatch(TaskContext.Target target, EventEncoder.Result batch) {
+    private CompletableFuture<?> loadBatch(JobTables target, EventEncoder.Result batch) {
         var request = new TransactionRequest(
                 target.databaseName(),
                 target.table().getName(),
                 null,
                 job.userName(),
                 context.config().transactionTimeout(),
-                LoadSource.ROUTINE_LOAD);
+                LoadSource.ROUTINE_LOAD,
+                null,
+                null,
+                target.listChildNames());
         return context.loader()
                 .transactions()
                 .beginTransaction(request)
                 .thenCompose(outcome -> {
                     LoadTransaction transaction = ((BeginOutcome.Started) outcome).transaction();
-                    return commitSegments(transaction, target.table(), batch).whenComplete((_, failure) -> {
+                    return commitSegments(transaction, target.tables(), batch).whenComplete((_, failure) -> {
                         if (failure != null) {
                             transaction.abort(CinderException.from(failure).getMessage());
                         }
@@ -258,8 +256,8 @@ final class ConsumerTask {
     }
 
     private CompletableFuture<CommitOutcome> commitSegments(
-            LoadTransaction transaction, TableDescriptor encodedTable, EventEncoder.Result batch) {
-        if (!transaction.getTable().equals(encodedTable)) {
+            LoadTransaction transaction, List<TableDescriptor> encodedTables, EventEncoder.Result batch) {
+        if (!transaction.listTables().equals(encodedTables)) {
             return CompletableFuture.failedFuture(new CinderException(
                     ErrorCode.TRANSACTION_ABORTED, "The table changed after the batch was encoded"));
         }

@@ -15,6 +15,8 @@ import io.cinder.format.RejectedRow;
 import io.cinder.format.convert.RejectionLog;
 import io.cinder.format.debezium.DebeziumDecoder;
 import io.cinder.load.pipeline.ChunkOutput;
+import io.cinder.load.pipeline.EncodedChunk;
+import io.cinder.load.pipeline.NestedEncoder;
 import io.cinder.load.pipeline.TaskWorkspace;
 import io.cinder.load.transform.RowMapping;
 import io.cinder.load.transform.RowTransformer;
@@ -28,6 +30,7 @@ import io.cinder.storage.segment.EncodedSegment;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// Turns one batch of records into segments, on a worker.
@@ -55,18 +58,20 @@ public final class EventEncoder {
             @Nullable SkippedRecord blockingRecord) {}
 
     private final TaskWorkspace workspace;
-    private final List<ViewAggregator> views;
+    private final List<List<ViewAggregator>> viewsByTable;
 
-    EventEncoder(TaskWorkspace workspace, List<ViewAggregator> views) {
-        this.views = views;
+    EventEncoder(TaskWorkspace workspace, List<List<ViewAggregator>> viewsByTable) {
+        this.viewsByTable = viewsByTable;
         this.workspace = workspace;
     }
 
     /// Binds a job's options to its table, or throws if they do not fit it. It may compile expressions.
     ///
     /// @param columnNames the columns of the table when the job was created; empty for the current columns
+    /// @param tables that of the job, and then its child tables
     public static RowMapping createMapping(
-            RoutineLoadSpec spec, List<String> columnNames, TableDefinition table, Instant currentTime) {
+            RoutineLoadSpec spec, List<String> columnNames, List<TableDefinition> tables, Instant currentTime) {
+        TableDefinition table = tables.getFirst();
         InputOptions options = InputOptions.parse(
                 JobDefaults.addEarlierDefaults(JobExpressions.disableComments(spec.properties())), InputDialect.NATIVE);
         boolean columnsChanged = !columnNames.isEmpty()
@@ -88,13 +93,13 @@ public final class EventEncoder {
                 List<String> markedNames = fieldNames.stream()
                         .map(name -> table.schema().findColumn(name).isPresent() ? name : "@" + name)
                         .toList();
-                return RowMapping.create(options.withFieldNames(markedNames), table, ORIGIN_COLUMNS, currentTime);
+                return RowMapping.create(options.withFieldNames(markedNames), tables, ORIGIN_COLUMNS, currentTime);
             } catch (CinderException _) {
                 // With the real names, the error also explains an expression that reads such a field.
                 options = options.withFieldNames(fieldNames);
             }
         }
-        RowMapping mapping = RowMapping.create(options, table, ORIGIN_COLUMNS, currentTime);
+        RowMapping mapping = RowMapping.create(options, tables, ORIGIN_COLUMNS, currentTime);
         checkFieldTypes(mapping, columnNames);
         return mapping;
     }
@@ -119,16 +124,9 @@ public final class EventEncoder {
         SkippedRecord blockingRecord = null;
         while (true) {
             EventBatch batch = events.createSlice();
-            RowTransformer transformer = mapping.createTransformer((column, vector, startRow, rowCount) -> {
-                for (int row = 0; row < rowCount; row++) {
-                    EventBatch.Event event = getEvent(batch, workspace.parser.getRowLine(startRow + row));
-                    vector.setObject(row, readOrigin(event, column, mapping));
-                }
-            });
-            workspace.attachTransformer(transformer);
-            var output = new ChunkOutput(mapping.getSchema(), views, /* firstPosition= */ 0, workspace);
-            ParseResult result = transformer.mergeResult(encodeRows(batch, mapping, transformer, output));
-            List<EncodedSegment> segments = output.getSegments();
+            EncodedChunk chunk = encodeBatch(batch, mapping);
+            ParseResult result = chunk.parseResult();
+            List<EncodedSegment> segments = chunk.segments();
             if (tolerance.allowsSkipping() && result.fatalError() != null) {
                 throw new CinderException(
                         ErrorCode.INVALID_ROW,
@@ -142,11 +140,8 @@ public final class EventEncoder {
                 events.shortenSlice(getEventIndex(result.rejectedRows().getFirst()));
                 continue;
             }
-            var counters = new LoadCounters(
-                    segments.stream().mapToLong(EncodedSegment::rowCount).sum(),
-                    result.rejectedRowCount(),
-                    transformer.getUnselectedRowCount() + batch.countEmptyValues(),
-                    batch.getValueBytes());
+            LoadCounters counters =
+                    chunk.countRows().plus(new LoadCounters(0, 0, batch.countEmptyValues(), batch.getValueBytes()));
             int eventCount = batch.getEventCount();
             int fittingCount = segments.stream()
                                     .map(EncodedSegment::partitionKey)
@@ -162,6 +157,28 @@ public final class EventEncoder {
             blockingRecord = null;
             events.shortenSlice(fittingCount);
         }
+    }
+
+    private EncodedChunk encodeBatch(EventBatch batch, RowMapping mapping) {
+        Supplier<RowTransformer> createTransformer =
+                () -> mapping.createTransformer((column, vector, startRow, rowCount) -> {
+                    for (int row = 0; row < rowCount; row++) {
+                        EventBatch.Event event = getEvent(batch, workspace.parser.getRowLine(startRow + row));
+                        vector.setObject(row, readOrigin(event, column, mapping));
+                    }
+                });
+        if (!mapping.getChildren().isEmpty()) {
+            return new NestedEncoder(mapping, viewsByTable, _ -> true, /* firstPosition= */ 0, workspace)
+                    .encodeRecords(
+                            (rows, maxRowCount, onBatchFull) -> batch.parseValues(
+                                    workspace.parser, mapping.getInputPlan(), rows, maxRowCount, onBatchFull),
+                            createTransformer);
+        }
+        RowTransformer transformer = createTransformer.get();
+        workspace.attachTransformer(transformer);
+        var output = new ChunkOutput(mapping.getSchema(), viewsByTable.getFirst(), /* firstPosition= */ 0, workspace);
+        ParseResult result = transformer.mergeResult(encodeRows(batch, mapping, transformer, output));
+        return new EncodedChunk(result, output.getSegments(), transformer.getUnselectedRowCount());
     }
 
     /// Adds the valid rows to `output`, and returns what the parser rejected.

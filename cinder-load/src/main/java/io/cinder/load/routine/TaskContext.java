@@ -32,9 +32,6 @@ record TaskContext(Loader loader, EventLog.Connector connector, RoutineLoadConfi
     private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_REASON_LENGTH = 2_000;
 
-    /// A job's table, with the name of its database.
-    record Target(String databaseName, TableDescriptor table) {}
-
     Scheduler getScheduler() {
         return loader.node().environment().scheduler();
     }
@@ -43,7 +40,7 @@ record TaskContext(Loader loader, EventLog.Connector connector, RoutineLoadConfi
         return loader.node().coordinator().call(request, COORDINATOR_TIMEOUT);
     }
 
-    CompletableFuture<Target> readTarget(RoutineLoadJob job) {
+    CompletableFuture<JobTables> readTarget(RoutineLoadJob job) {
         return loader.node()
                 .metadata()
                 .takeSnapshot(List.of(), COORDINATOR_TIMEOUT)
@@ -53,7 +50,7 @@ record TaskContext(Loader loader, EventLog.Connector connector, RoutineLoadConfi
                             .orElseThrow(() -> new CinderException(
                                     ErrorCode.TABLE_NOT_FOUND,
                                     "The table of routine load '%s' was dropped".formatted(job.name())));
-                    return new Target(snapshot.catalog().getDatabaseName(table), table);
+                    return JobTables.resolveIds(snapshot.catalog(), table, job.spec());
                 });
     }
 
@@ -65,13 +62,13 @@ record TaskContext(Loader loader, EventLog.Connector connector, RoutineLoadConfi
             RoutineLoadSpec spec,
             PendingEvents events,
             Supplier<RowMapping> mapping,
-            List<ViewAggregator> views,
+            List<List<ViewAggregator>> viewsByTable,
             BooleanSupplier isCancelled) {
 
         int maxPartitionCount = loader.transactions().getConfig().maxNewPartitionCount();
         return loader.pipelines().submitTask(spec, workspace -> {
             workspace.setCancellation(isCancelled);
-            return new EventEncoder(workspace, views)
+            return new EventEncoder(workspace, viewsByTable)
                     .encodeEvents(events, mapping.get(), spec.errorTolerance(), maxPartitionCount);
         });
     }

@@ -210,13 +210,23 @@ public final class TransactionFactory {
         return context.callCoordinator(new GetLabelState(databaseId, label));
     }
 
+    /// Returns the named tables in the cached catalog, for a write that adds them to a two-phase transaction.
+    public List<WriteTarget> resolveTargets(TransactionRequest request) {
+        Catalog catalog = metadata.getCachedCatalog();
+        Feature.TABLE_WRITES.checkEnabled(catalog.featureLevel());
+        TableId tableId =
+                catalog.getTable(request.databaseName(), request.tableName()).id();
+        return addTargets(createBegin(request, tableId, catalog.version()), request, catalog)
+                .listTargets();
+    }
+
     /// Refreshes the cached catalog too.
     CompletableFuture<DatabaseId> resolveDatabase(String databaseName) {
         return refreshCatalog()
                 .thenApply(catalog -> catalog.getDatabase(databaseName).id());
     }
 
-    private CompletableFuture<Catalog> refreshCatalog() {
+    CompletableFuture<Catalog> refreshCatalog() {
         return metadata.takeSnapshot(List.of(), context.config().coordinatorTimeout())
                 .thenApply(ClusterSnapshot::catalog);
     }

@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.Fingerprint;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.load.pipeline.FingerprintHasher;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.GetTransaction;
@@ -30,6 +33,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Takes two-phase transactions through their steps. It belongs to the event loop.
@@ -39,10 +43,17 @@ public final class TwoPhaseTransactions {
     /// Acknowledgements become stale only if a replica restarts or moves within one round trip.
     private static final int MAX_PREPARE_ATTEMPT_COUNT = 5;
 
+    private static final long MIN_POLL_NANOS = Duration.ofMillis(5).toNanos();
+    private static final long MAX_POLL_NANOS = Duration.ofMillis(200).toNanos();
+
     /// The exclusive right to add rows to a transaction.
     ///
-    /// @param earlierState the state at the start of the write
-    public record Write(LoadTransaction transaction, TwoPhaseState earlierState) {}
+    /// @param earlierStatus the status at the start of the write
+    public record Write(LoadTransaction transaction, TransactionStatus earlierStatus) {
+        public TwoPhaseState getEarlierState() {
+            return getState(earlierStatus);
+        }
+    }
 
     private final TransactionContext context;
     private final TransactionFactory factory;
@@ -77,7 +88,35 @@ public final class TwoPhaseTransactions {
                         previousId,
                         addressing,
                         /* preparedByLoader= */ false,
-                        preparedTimeout));
+                        preparedTimeout,
+                        null));
+    }
+
+    /// Like [#beginTransaction], for one whose writes name their tables. It ignores the table of `request`.
+    public CompletableFuture<BeginTwoPhase.Response> beginMultiTable(
+            TransactionRequest request,
+            @Nullable Duration idleTimeout,
+            @Nullable Duration preparedTimeout,
+            @Nullable TransactionId previousId,
+            @Nullable Addressing addressing) {
+        return factory.refreshCatalog().thenCompose(catalog -> {
+            Feature.TABLE_WRITES.checkEnabled(catalog.featureLevel());
+            DatabaseId databaseId = catalog.getDatabase(request.databaseName()).id();
+            BeginTransaction begin =
+                    factory.createBegin(request, BeginTransaction.NO_TABLE_ID).toExtensible();
+            return callBegin(
+                    new BeginTwoPhase(
+                            begin,
+                            null,
+                            idleTimeout,
+                            previousId,
+                            addressing,
+                            /* preparedByLoader= */ false,
+                            preparedTimeout,
+                            databaseId),
+                    holder -> holder.origin() != null
+                            && holder.origin().userName().equals(request.userName()));
+        });
     }
 
     /// Opens a transaction whose first write is running. The caller continues with [#openWrite].
@@ -85,7 +124,7 @@ public final class TwoPhaseTransactions {
         return sendBegin(
                 request,
                 begin -> new BeginTwoPhase(
-                        begin, createWriterId(), null, null, Addressing.ID, /* preparedByLoader= */ true, null));
+                        begin, createWriterId(), null, null, Addressing.ID, /* preparedByLoader= */ true, null, null));
     }
 
     public CompletableFuture<TransactionStatus> readStatus(String databaseName, TransactionSelector selector) {
@@ -103,23 +142,69 @@ public final class TwoPhaseTransactions {
                 .thenApply(response -> response.transaction() == null
                         ? status
                         : status.withOrigin(new TransactionStatus.Origin(
-                                response.transaction().userName(), null, /* tableRenamed= */ false, 0)));
+                                response.transaction().userName(), null, /* tableRenamed= */ false, 0, List.of())));
     }
 
     /// Starts the next write of an idle transaction.
-    public CompletableFuture<Write> startWrite(TransactionStatus status, Addressing addressing) {
+    ///
+    /// @param targets see [StartWrite]
+    public CompletableFuture<Write> startWrite(
+            TransactionStatus status, Addressing addressing, List<WriteTarget> targets) {
+        return attemptWrite(
+                status, addressing, targets, busy -> CompletableFuture.failedFuture(busy.createRefusal("load into")));
+    }
+
+    /// Like [#startWrite], but waits for the writes of other requests, which may run on any node.
+    public CompletableFuture<Write> awaitWrite(
+            TransactionStatus status, Addressing addressing, List<WriteTarget> targets, Duration timeout) {
+        var result = new CompletableFuture<Write>();
+        pollWrite(status, addressing, targets, context.getScheduler().getNanoTime(), timeout, result);
+        return result;
+    }
+
+    /// Each attempt completes `result` or schedules the next, so a long wait builds no chain of futures.
+    private void pollWrite(
+            TransactionStatus status,
+            Addressing addressing,
+            List<WriteTarget> targets,
+            long startNanos,
+            Duration timeout,
+            CompletableFuture<Write> result) {
+        Scheduler scheduler = context.getScheduler();
+        CompletableFuture<Write> attempt = attemptWrite(status, addressing, targets, busy -> {
+            long waitedNanos = scheduler.getNanoTime() - startNanos;
+            if (busy.state() != LabelState.PREPARE || busy.progress() == null || waitedNanos >= timeout.toNanos()) {
+                return CompletableFuture.failedFuture(busy.createRefusal("load into"));
+            }
+            Duration delay = Duration.ofNanos(Math.clamp(waitedNanos / 4, MIN_POLL_NANOS, MAX_POLL_NANOS));
+            Futures.addCallback(
+                    Futures.completeAfter(scheduler, delay).thenCompose(_ -> refreshStatus(busy)),
+                    scheduler,
+                    next -> pollWrite(next, addressing, targets, startNanos, timeout, result),
+                    result::completeExceptionally);
+            return new CompletableFuture<>();
+        });
+        Futures.addCallback(attempt, scheduler, result::complete, result::completeExceptionally);
+    }
+
+    /// @param onRefusal gets the status if the transaction is not idle, or another write has started first
+    private CompletableFuture<Write> attemptWrite(
+            TransactionStatus status,
+            Addressing addressing,
+            List<WriteTarget> targets,
+            Function<TransactionStatus, CompletableFuture<Write>> onRefusal) {
         if (!isIdle(status)) {
-            return CompletableFuture.failedFuture(status.createRefusal("load into"));
+            return onRefusal.apply(status);
         }
         WriterId writer = createWriterId();
         return abortOnFailure(
                         status.id(),
-                        context.callCoordinator(
-                                new StartWrite(status.id(), getState(status).writeCount(), writer, addressing)))
+                        context.callCoordinator(new StartWrite(
+                                status.id(), getState(status).writeCount(), writer, addressing, targets)))
                 .thenCompose(started -> {
                     if (started.progress() == null
                             || !writer.equals(getState(started).writer())) {
-                        throw started.createRefusal("load into");
+                        return onRefusal.apply(started);
                     }
                     return openWrite(started);
                 });
@@ -128,13 +213,13 @@ public final class TwoPhaseTransactions {
     /// Returns the write that this node has just started.
     public CompletableFuture<Write> openWrite(TransactionStatus status) {
         return abortOnFailure(status.id(), resumeTransaction(status))
-                .thenApply(transaction -> new Write(transaction, getState(status)));
+                .thenApply(transaction -> new Write(transaction, status));
     }
 
     /// Adds a write whose segments are on a majority to the transaction's manifest.
     public CompletableFuture<TransactionStatus> finishWrite(
             Write write, Fingerprint fingerprint, LoadCounters counters, Duration preparedTimeout) {
-        TwoPhaseState earlier = write.earlierState();
+        TwoPhaseState earlier = write.getEarlierState();
         CommitTransaction commit = write.transaction()
                 .createCommit(
                         earlier.writeCount() == 0
@@ -198,20 +283,31 @@ public final class TwoPhaseTransactions {
             TransactionRequest request, Function<BeginTransaction, BeginTwoPhase> commandFactory) {
         return factory.callWithTable(
                 request,
-                (table, begin) -> context.running()
-                        .trackTwoPhaseBegin(begin, context.callCoordinator(commandFactory.apply(begin)))
-                        .thenApply(response -> {
-                            TransactionStatus holder = response.status();
-                            // The user may have no privilege on another table, so its transaction is not described.
-                            if (response.outcome() == BeginTwoPhase.Outcome.LABEL_HELD
-                                    && !holder.tableId().equals(table.id())
-                                    && !isOpenSinceBeforeRename(holder, request)) {
-                                throw new CinderException(
-                                        holder.isClosed() ? ErrorCode.LABEL_CONFLICT : ErrorCode.LABEL_IN_USE,
-                                        "Label '%s' belongs to a load into another table".formatted(request.label()));
-                            }
-                            return response;
-                        }));
+                (table, begin) -> callBegin(
+                        commandFactory.apply(begin),
+                        holder -> holder.tableId().equals(table.id()) || isOpenSinceBeforeRename(holder, request)));
+    }
+
+    /// @param isDescribed selects the holders of the label that the response may describe. The user may have no
+    ///     privilege on the tables of the others.
+    private CompletableFuture<BeginTwoPhase.Response> callBegin(
+            BeginTwoPhase command, Predicate<TransactionStatus> isDescribed) {
+        return context.running()
+                .trackTwoPhaseBegin(command.begin(), context.callCoordinator(command))
+                .thenApply(response -> {
+                    TransactionStatus holder = response.status();
+                    if (response.outcome() == BeginTwoPhase.Outcome.LABEL_HELD && !isDescribed.test(holder)) {
+                        throw new CinderException(
+                                holder.isClosed() ? ErrorCode.LABEL_CONFLICT : ErrorCode.LABEL_IN_USE,
+                                "Label '%s' belongs to a load %s"
+                                        .formatted(
+                                                command.begin().label(),
+                                                command.databaseId() == null
+                                                        ? "into another table"
+                                                        : "of another user"));
+                    }
+                    return response;
+                });
     }
 
     /// A restored sink finds its transactions by beginning their labels again, on a name that may have moved.
@@ -231,6 +327,12 @@ public final class TwoPhaseTransactions {
             int remainingAttemptCount) {
         if (!isIdle(status)) {
             return CompletableFuture.completedFuture(status);
+        }
+        if (!status.hasTable()) {
+            return CompletableFuture.failedFuture(new CinderException(
+                    ErrorCode.INVALID_TRANSACTION_STATE,
+                    "transactionId=%s has no load, and so no table for its label; roll it back"
+                            .formatted(status.id())));
         }
         if (remainingAttemptCount == 0) {
             return CompletableFuture.failedFuture(new CinderException(

@@ -126,7 +126,7 @@ class FileLoadPlanTest {
     @CsvSource({"file:///city=Z%FCrich/a.csv", "file:///city=none/city=50%/a.csv"})
     void refusesPathValueWithInvalidEncoding(String uri) {
         assertThatThrownBy(() -> FileOptions.createEncoder(
-                        Map.of(FileOptions.COLUMNS_FROM_PATH, "city"), TABLE, uri, Instant.EPOCH))
+                        Map.of(FileOptions.COLUMNS_FROM_PATH, "city"), List.of(TABLE), uri, Instant.EPOCH))
                 .hasMessageContaining("percent-encoded UTF-8");
     }
 

@@ -129,7 +129,7 @@ class SplitReaderTest {
     private Result readSplit(FileSplit split, Map<String, String> options, Long recordOffset) {
         var spec = new FileLoadSpec(List.of(options), Map.of(), 0, 1, null);
         var task = new FileTask.LoadSplit(
-                new TransactionId(1), TestRows.TABLE, spec, split, Instant.EPOCH, recordOffset, null, null);
+                new TransactionId(1), TestRows.TABLE, spec, split, Instant.EPOCH, recordOffset, null, null, List.of());
         List<EncodedSegment> segments = new ArrayList<>();
         var workspace = new TaskWorkspace(16);
         try (var reader = new SplitReader(

@@ -55,6 +55,6 @@ class TransactionOriginTest extends PushTestBase {
                 .getTwoPhaseTransactions()
                 .readStatus("test", new TransactionSelector.ByLabel(label)));
 
-        assertThat(result.origin()).isEqualTo(new TransactionStatus.Origin("owner", null, false, 0));
+        assertThat(result.origin()).isEqualTo(new TransactionStatus.Origin("owner", null, false, 0, List.of()));
     }
 }

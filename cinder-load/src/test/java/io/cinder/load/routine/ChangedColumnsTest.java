@@ -100,7 +100,7 @@ class ChangedColumnsTest {
     private static InputPlan createPlan(List<String> columnNames, Map<String, String> properties) {
         var spec = new RoutineLoadSpec(
                 "topic", "", List.of(), 1, new RoutineLoadSpec.ErrorTolerance(0, 0, 1), properties, Map.of());
-        return EventEncoder.createMapping(spec, columnNames, TABLE, Instant.EPOCH)
+        return EventEncoder.createMapping(spec, columnNames, List.of(TABLE), Instant.EPOCH)
                 .getInputPlan();
     }
 

@@ -49,8 +49,8 @@ class EventEncoderTest {
             }
             batch.advancePartition(partition, 25, 0);
         }
-        RowMapping mapping = EventEncoder.createMapping(SPEC, List.of(), TABLE, Instant.EPOCH);
-        var encoder = new EventEncoder(new TaskWorkspace(1 << 20), List.of());
+        RowMapping mapping = EventEncoder.createMapping(SPEC, List.of(), List.of(TABLE), Instant.EPOCH);
+        var encoder = new EventEncoder(new TaskWorkspace(1 << 20), List.of(List.of()));
 
         TopicOffsets position = batch.getStart();
         long rowCount = 0;
@@ -102,10 +102,10 @@ class EventEncoderTest {
         var batch = new EventBatch(new TopicOffsets("topic", Map.of(0, TopicOffsets.Position.of(0))));
         batch.addEvent(new EventBatch.Event(0, 0, 0, 0), UTF_8.encode(value));
         batch.advancePartition(0, 1, 0);
-        return new EventEncoder(new TaskWorkspace(1 << 20), List.of())
+        return new EventEncoder(new TaskWorkspace(1 << 20), List.of(List.of()))
                 .encodeEvents(
                         new PendingEvents(batch),
-                        EventEncoder.createMapping(spec, List.of(), TABLE, Instant.EPOCH),
+                        EventEncoder.createMapping(spec, List.of(), List.of(TABLE), Instant.EPOCH),
                         spec.errorTolerance(),
                         10)
                 .counters();

@@ -12,13 +12,26 @@ import org.jspecify.annotations.Nullable;
 /// @param splitBytes the input of one task
 /// @param overwrite null to append
 /// @param sourceScope that of the user at the submission; null before feature level 3
+/// @param tableIndexes for each element of `inputOptions`, the targets of the job that are its table and its child
+///     tables; empty if the job has one target
 public record FileLoadSpec(
         List<Map<String, String>> inputOptions,
         Map<String, String> sourceProperties,
         double maxFilterRatio,
         long splitBytes,
         @Nullable Overwrite overwrite,
-        @Nullable SourceScope sourceScope) {
+        @Nullable SourceScope sourceScope,
+        List<List<Integer>> tableIndexes) {
+    public FileLoadSpec(
+            List<Map<String, String>> inputOptions,
+            Map<String, String> sourceProperties,
+            double maxFilterRatio,
+            long splitBytes,
+            @Nullable Overwrite overwrite,
+            @Nullable SourceScope sourceScope) {
+        this(inputOptions, sourceProperties, maxFilterRatio, splitBytes, overwrite, sourceScope, List.of());
+    }
+
     public FileLoadSpec(
             List<Map<String, String>> inputOptions,
             Map<String, String> sourceProperties,
@@ -35,6 +48,20 @@ public record FileLoadSpec(
     public record Overwrite(List<Long> partitionKeys, long unchangedSinceIndex) {
         /// The `unchangedSinceIndex` that lets the load discard any rows.
         public static final long FORCED = Long.MAX_VALUE;
+    }
+
+    /// Returns the targets that are the table and the child tables of an element of `inputOptions`.
+    public List<Integer> listTableIndexes(int optionsIndex) {
+        return tableIndexes.isEmpty() ? List.of(0) : tableIndexes.get(optionsIndex);
+    }
+
+    /// Returns whether `file` is listed for a child table, and so is a repeat of its parent's entry.
+    public boolean isChildEntry(InputFile file) {
+        return listTableIndexes(file.optionsIndex()).getFirst() != file.tableIndex();
+    }
+
+    public boolean hasChildTables() {
+        return tableIndexes.stream().anyMatch(indexes -> indexes.size() > 1);
     }
 
     /// An overwrite removes rows, as a truncation does.

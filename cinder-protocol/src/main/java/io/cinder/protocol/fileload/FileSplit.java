@@ -24,12 +24,14 @@ public record FileSplit(List<InputFile> files, long startOffset, long endOffset)
         long groupBytes = 0;
         for (InputFile file : files) {
             long sizeBytes = file.source().sizeBytes();
-            if (file.isSplittable() && sizeBytes > splitBytes) {
-                if (keepsFileOrder && !group.isEmpty()) {
-                    splits.add(new FileSplit(group, 0, END_OF_FILE));
-                    group = new ArrayList<>();
-                    groupBytes = 0;
-                }
+            boolean hasRanges = file.isSplittable() && sizeBytes > splitBytes;
+            if (!group.isEmpty()
+                    && ((hasRanges && keepsFileOrder) || group.getFirst().tableIndex() != file.tableIndex())) {
+                splits.add(new FileSplit(group, 0, END_OF_FILE));
+                group = new ArrayList<>();
+                groupBytes = 0;
+            }
+            if (hasRanges) {
                 long rangeBytes = Math.ceilDiv(sizeBytes, Math.ceilDiv(sizeBytes, splitBytes));
                 for (long start = 0; start < sizeBytes; start += rangeBytes) {
                     splits.add(new FileSplit(
@@ -49,6 +51,11 @@ public record FileSplit(List<InputFile> files, long startOffset, long endOffset)
             splits.add(new FileSplit(group, 0, END_OF_FILE));
         }
         return splits;
+    }
+
+    /// Returns the [InputFile#tableIndex] that all its files have.
+    public int getTableIndex() {
+        return files.getFirst().tableIndex();
     }
 
     public long getSizeBytes() {

@@ -26,6 +26,7 @@ public sealed interface FileTask {
     /// @param submitTime the value of `NOW()` in every split
     /// @param recordOffset where the split's first record starts, or null if the node must guess that
     /// @param attempt if present, the task asks for its tablets with [AssignTablets], and writes runs to them
+    /// @param jobTables all targets of the job if it has child tables, and otherwise empty
     @TypeId(1)
     record LoadSplit(
             TransactionId transactionId,
@@ -35,8 +36,17 @@ public sealed interface FileTask {
             Instant submitTime,
             @Nullable Long recordOffset,
             @Nullable NodeDescriptor backupNode,
-            @Nullable Attempt attempt)
-            implements FileTask {}
+            @Nullable Attempt attempt,
+            List<TableDefinition> jobTables)
+            implements FileTask {
+        /// Returns the table and the child tables of the options of `file`, one of which is [#table].
+        public List<TableDefinition> listTables(InputFile file) {
+            List<Integer> indexes = spec.listTableIndexes(file.optionsIndex());
+            return indexes.size() == 1
+                    ? List.of(table)
+                    : indexes.stream().map(jobTables::get).toList();
+        }
+    }
 
     /// @param replacedAttemptId the split's result when the task started, or 0. The task's result is accepted only in
     ///     place of that one, so of concurrent attempts only one counts.

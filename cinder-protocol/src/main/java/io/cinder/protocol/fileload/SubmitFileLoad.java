@@ -70,7 +70,11 @@ public record SubmitFileLoad(
                 List.of(),
                 fingerprint,
                 version1Fingerprint,
-                new Upload(files.size(), splits.size())));
+                new Upload(
+                        (int) files.stream()
+                                .filter(file -> !spec.isChildEntry(file))
+                                .count(),
+                        splits.size())));
         return commands;
     }
 

@@ -75,8 +75,9 @@ public enum Feature {
     SQL_TRANSACTIONS(FeatureLevel.LEVEL_4, "A write in a SQL transaction"),
 
     /// Transactions with several table writes: `otherTargets` and `isExtensible` of a begin, `AddTargets`,
-    /// `otherWrites` of a commit, the table of `CreatePartitions`, `childRowCount` of counters, and the positions
-    /// of tables in label records and backups.
+    /// `otherWrites` of a commit, the table of `CreatePartitions`, `childRowCount` of counters, the positions of
+    /// tables in label records and backups, the `targets` of `StartWrite`, a `BeginTwoPhase` without a table,
+    /// `childTableIds` of routine loads, and the table indexes of file loads.
     TABLE_WRITES(FeatureLevel.LEVEL_4, "A transaction over several tables");
 
     private final int level;

@@ -1,5 +1,6 @@
 package io.cinder.protocol.routine;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.id.TableId;
 import io.cinder.core.schema.DataType;
 import java.util.List;
@@ -37,6 +38,11 @@ public record RoutineLoadJob(
 
     public long getId() {
         return epoch.jobId();
+    }
+
+    /// Returns its table, and then its child tables.
+    public List<TableId> listTableIds() {
+        return Lists.asList(tableId, spec.childTableIds().toArray(TableId[]::new));
     }
 
     public boolean isActive() {

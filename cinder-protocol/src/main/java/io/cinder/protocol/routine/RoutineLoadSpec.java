@@ -1,5 +1,6 @@
 package io.cinder.protocol.routine;
 
+import io.cinder.core.id.TableId;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -11,6 +12,8 @@ import java.util.stream.IntStream;
 /// @param maxTaskCount see [#getTaskLimit]
 /// @param properties the input options and job properties, as stated
 /// @param sourceProperties the brokers, the topic and the client properties, with encrypted secrets
+/// @param childTableIds one for each item of the property `child_tables`, so that the job follows those tables
+///     through renames, as it follows its own; empty after a restore, which gives tables new IDs
 public record RoutineLoadSpec(
         String topic,
         String offsetGroup,
@@ -18,7 +21,8 @@ public record RoutineLoadSpec(
         int maxTaskCount,
         ErrorTolerance errorTolerance,
         Map<String, String> properties,
-        Map<String, String> sourceProperties) {
+        Map<String, String> sourceProperties,
+        List<TableId> childTableIds) {
     /// Bounds the offsets of a listing, and of the node that monitors the topic.
     public static final int MAX_PARTITION_COUNT = 4_096;
 
@@ -34,9 +38,33 @@ public record RoutineLoadSpec(
         }
     }
 
+    /// Creates the definition of a job without child tables.
+    public RoutineLoadSpec(
+            String topic,
+            String offsetGroup,
+            List<Integer> partitions,
+            int maxTaskCount,
+            ErrorTolerance errorTolerance,
+            Map<String, String> properties,
+            Map<String, String> sourceProperties) {
+        this(topic, offsetGroup, partitions, maxTaskCount, errorTolerance, properties, sourceProperties, List.of());
+    }
+
+    public RoutineLoadSpec withChildTableIds(List<TableId> newIds) {
+        return new RoutineLoadSpec(
+                topic, offsetGroup, partitions, maxTaskCount, errorTolerance, properties, sourceProperties, newIds);
+    }
+
     public RoutineLoadSpec withSourceProperties(Map<String, String> newSourceProperties) {
         return new RoutineLoadSpec(
-                topic, offsetGroup, partitions, maxTaskCount, errorTolerance, properties, newSourceProperties);
+                topic,
+                offsetGroup,
+                partitions,
+                maxTaskCount,
+                errorTolerance,
+                properties,
+                newSourceProperties,
+                childTableIds);
     }
 
     /// Returns the most nodes that consume at once. Unless the job states that, it grows with its partitions.

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /// @param catalogVersion of the catalog in which the loader found the table's name, or 0. If the table has been renamed
 ///     since, the request fails with `TABLE_NOT_FOUND`.
 /// @param otherTargets further tables of the same database; they need `Feature.TABLE_WRITES`, like `isExtensible`
-/// @param isExtensible whether [AddTargets] may follow
+/// @param isExtensible whether [AddTargets] may follow, or a two-phase write with other targets
 @TypeId(150)
 public record BeginTransaction(
         NodeIncarnation loader,
@@ -38,6 +38,10 @@ public record BeginTransaction(
         implements Command<BeginTransaction.Response> {
     /// Each table adds about 100 bytes to the label's record, which every lookup of that label decodes.
     public static final int MAX_TARGET_COUNT = 256;
+
+    /// The `tableId` of an extensible two-phase transaction until its first write names a table. No table has
+    /// this ID.
+    public static final TableId NO_TABLE_ID = new TableId(0);
 
     /// Creates the begin of a load into one table.
     public BeginTransaction(
@@ -88,20 +92,30 @@ public record BeginTransaction(
                 .findFirst();
     }
 
-    /// Appends `added` to `otherTargets`.
+    /// Appends `added` to the targets. The first replaces [#NO_TABLE_ID].
     public BeginTransaction addTargets(List<WriteTarget> added) {
+        List<WriteTarget> earlier = tableId.equals(NO_TABLE_ID) && !added.isEmpty() ? List.of() : listTargets();
+        return withTargets(Stream.concat(earlier.stream(), added.stream()).toList(), isExtensible);
+    }
+
+    public BeginTransaction toExtensible() {
+        return withTargets(listTargets(), /* isNowExtensible= */ true);
+    }
+
+    private BeginTransaction withTargets(List<WriteTarget> targets, boolean isNowExtensible) {
+        WriteTarget first = targets.getFirst();
         return new BeginTransaction(
                 loader,
                 requestNumber,
-                tableId,
+                first.tableId(),
                 label,
                 userName,
                 timeout,
                 source,
-                catalogVersion,
-                overwrite,
-                Stream.concat(otherTargets.stream(), added.stream()).toList(),
-                isExtensible);
+                first.catalogVersion(),
+                first.overwrite(),
+                List.copyOf(targets.subList(1, targets.size())),
+                isNowExtensible);
     }
 
     public sealed interface Response {}

@@ -25,6 +25,15 @@ public record LoadCounters(
                 childRowCount + other.childRowCount);
     }
 
+    public LoadCounters minus(LoadCounters other) {
+        return plus(new LoadCounters(
+                -other.loadedRowCount,
+                -other.rejectedRowCount,
+                -other.unselectedRowCount,
+                -other.inputBytes,
+                -other.childRowCount));
+    }
+
     public long getTotalRowCount() {
         return loadedRowCount + rejectedRowCount + unselectedRowCount;
     }

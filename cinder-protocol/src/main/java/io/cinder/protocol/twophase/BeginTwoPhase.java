@@ -1,6 +1,7 @@
 package io.cinder.protocol.twophase;
 
 import io.cinder.core.codec.TypeId;
+import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.transaction.BeginTransaction;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// @param preparedByLoader whether this request's node prepares the transaction, which from feature level 3 therefore
 ///     aborts if the node fails before that
 /// @param preparedTimeout from feature level 3, it applies unless a later step states one
+/// @param databaseId present if `begin` has [BeginTransaction#NO_TABLE_ID]
 @TypeId(261)
 public record BeginTwoPhase(
         BeginTransaction begin,
@@ -25,14 +27,15 @@ public record BeginTwoPhase(
         @Nullable TransactionId previousId,
         @Nullable Addressing addressing,
         boolean preparedByLoader,
-        @Nullable Duration preparedTimeout)
+        @Nullable Duration preparedTimeout,
+        @Nullable DatabaseId databaseId)
         implements Command<BeginTwoPhase.Response> {
     public BeginTwoPhase(
             BeginTransaction begin,
             @Nullable WriterId writer,
             @Nullable Duration idleTimeout,
             @Nullable TransactionId previousId) {
-        this(begin, writer, idleTimeout, previousId, null, false, null);
+        this(begin, writer, idleTimeout, previousId, null, false, null, null);
     }
 
     public enum Outcome {

@@ -9,6 +9,7 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.metadata.TabletDescriptor;
+import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.protocol.transaction.TabletManifest;
 import java.util.List;
@@ -36,7 +37,13 @@ public record TransactionStatus(
     /// @param tableName null if it is not recorded
     /// @param tableRenamed whether the table has ever had another name
     /// @param beginIndex the log index of the begin, from feature level 3; otherwise 0
-    public record Origin(String userName, @Nullable String tableName, boolean tableRenamed, long beginIndex) {
+    /// @param otherTableIds the targets after the first
+    public record Origin(
+            String userName,
+            @Nullable String tableName,
+            boolean tableRenamed,
+            long beginIndex,
+            List<TableId> otherTableIds) {
         /// Returns whether the table had `name` at the begin, or if that is not recorded, may have had it.
         public boolean mayHaveBegunOn(String name) {
             return tableName == null ? tableRenamed : tableName.equalsIgnoreCase(name);
@@ -58,6 +65,16 @@ public record TransactionStatus(
 
     /// @param sourceNodeIds the nodes that may hold the segments, outgoing replicas included
     public record Part(TabletManifest manifest, TabletDescriptor tablet, List<NodeId> sourceNodeIds) {}
+
+    /// Returns false until the first write of a transaction that began without a table.
+    public boolean hasTable() {
+        return !tableId.equals(BeginTransaction.NO_TABLE_ID);
+    }
+
+    /// Returns the targets after the first, as far as they are recorded.
+    public List<TableId> listOtherTableIds() {
+        return origin == null ? List.of() : origin.otherTableIds();
+    }
 
     public boolean isClosed() {
         return state == LabelState.VISIBLE || state == LabelState.ABORTED;

@@ -2,6 +2,7 @@ package io.cinder.protocol.twophase;
 
 import io.cinder.core.id.Fingerprint;
 import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.TableWrite;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,19 @@ public record TwoPhaseState(
 
     public TwoPhaseState withWriter(WriterId newWriter) {
         return new TwoPhaseState(commit, writeCount, newWriter, false, payloadHashes, addressing, preparedTimeout);
+    }
+
+    /// Returns this state with `writes`, which have no other manifests than its own.
+    public TwoPhaseState withWrites(List<TableWrite> writes) {
+        var extended = CommitTransaction.of(
+                commit.transactionId(),
+                commit.label(),
+                commit.fingerprint(),
+                commit.counters(),
+                writes,
+                List.of(),
+                null);
+        return new TwoPhaseState(extended, writeCount, writer, prepared, payloadHashes, addressing, preparedTimeout);
     }
 
     public TwoPhaseState toPrepared() {

@@ -35,6 +35,10 @@ public record UserAccount(String name, String passwordHash, List<Grant> grants, 
         return false;
     }
 
+    public boolean hasPrivilegeOnAnyTable(Privilege privilege, String databaseName) {
+        return grants.stream().anyMatch(grant -> hasPrivilege(privilege, databaseName, grant.tableName()));
+    }
+
     /// Returns whether the user has a privilege on the database or on one of its tables.
     public boolean hasAnyPrivilege(String databaseName) {
         return grants.stream().anyMatch(grant -> grant.coversDatabase(databaseName));

@@ -2,12 +2,16 @@ package io.cinder.server.fileload;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
+import io.cinder.format.ChildTable;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
+import io.cinder.format.OptionReader;
 import io.cinder.load.file.FileLoadPlan;
 import io.cinder.load.file.FileSource;
 import io.cinder.load.transaction.TransactionFactory;
@@ -19,6 +23,7 @@ import io.cinder.protocol.fileload.InputFile;
 import io.cinder.protocol.fileload.ListFileLoads;
 import io.cinder.protocol.fileload.SourceScope;
 import io.cinder.protocol.fileload.SubmitFileLoad;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
 import io.cinder.protocol.metadata.TableDescriptor;
@@ -29,6 +34,7 @@ import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.transaction.GetTransaction;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.TransactionRecord;
+import io.cinder.protocol.transaction.WriteTarget;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.security.PropertyCipher;
@@ -41,12 +47,14 @@ import io.cinder.sql.statement.QualifiedName;
 import io.cinder.sql.statement.RowFilter;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,20 +97,34 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
         Label label = Label.parse(load.label().name());
         var properties = new FileLoadProperties(load.properties());
         String databaseName = context.resolveDatabaseName(load.label().databaseName());
-        TableDescriptor table = context.readTable(new QualifiedName(databaseName, getTableName(load)));
+        List<TableDescriptor> tables = new ArrayList<>();
+        List<FileLoadPlan.DataDescription> descriptions = new ArrayList<>();
+        for (FileLoadStatement.DataDescription description : load.descriptions()) {
+            Map<String, String> options = properties.resolveOptions(description);
+            descriptions.add(new FileLoadPlan.DataDescription(
+                    description.patterns(),
+                    options,
+                    addTables(
+                            tables,
+                            description.tableName(),
+                            options,
+                            name -> context.readTable(new QualifiedName(databaseName, name)))));
+        }
+        TableDescriptor table = tables.getFirst();
+        if (tables.size() > 1) {
+            Feature.TABLE_WRITES.checkEnabled(context.readCatalog().featureLevel());
+            properties.checkAppends();
+        }
         FileLoadSpec.Overwrite overwrite = properties.createOverwrite(
                 load.descriptions(), table.getSchema().partitioning());
-        context.getAccount()
-                .checkPrivilege(FileLoadSpec.getRequiredPrivilege(overwrite), databaseName, table.getName());
+        for (TableDescriptor target : tables) {
+            context.getAccount()
+                    .checkPrivilege(FileLoadSpec.getRequiredPrivilege(overwrite), databaseName, target.getName());
+        }
         if (!load.sourceProperties().isEmpty()) {
             // The statement makes every node connect to an address of the user's choice.
             context.getAccount().checkClusterAdministrator();
         }
-
-        List<FileLoadPlan.DataDescription> descriptions = load.descriptions().stream()
-                .map(description -> new FileLoadPlan.DataDescription(
-                        description.patterns(), properties.resolveOptions(description)))
-                .toList();
 
         descriptions.forEach(description -> JobOptions.checkEnabled(description.options(), context));
         Map<String, String> sourceProperties = cipher.encryptValues(load.sourceProperties(), _ -> true);
@@ -115,7 +137,7 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
             plan = FileLoadPlan.create(
                     source.restrictToScope(scope),
                     descriptions,
-                    table.definition(),
+                    Lists.transform(tables, TableDescriptor::definition),
                     overwrite == null ? "append" : "overwrite " + overwrite.partitionKeys(),
                     context.getListingMemory()::addBytes);
             files = plan.limitChangeTimes(source);
@@ -126,7 +148,8 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                 properties.getMaxFilterRatio(),
                 properties.chooseSplitBytes(plan.files()),
                 overwrite,
-                scope);
+                scope,
+                plan.tableIndexes());
         var request = new TransactionRequest(
                 databaseName,
                 table.getName(),
@@ -135,13 +158,19 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                 properties.getTimeout(),
                 LoadSource.FILE_LOAD);
         BeginTransaction begin = context.callOnEventLoop(
-                () -> CompletableFuture.completedFuture(transactions.createBegin(request, table.id())));
+                        () -> CompletableFuture.completedFuture(transactions.createBegin(request, table.id())))
+                .addTargets(tables.stream()
+                        .skip(1)
+                        .map(other -> WriteTarget.of(other.id()))
+                        .toList());
         CommittedLoad original = context.callCoordinator(new GetLabelState(table.databaseId(), label, table.id()))
                 .load();
         if (original == null) {
-            plan.inputOptions()
-                    .forEach(options -> RowMapping.checkColumnOrder(
-                            InputOptions.parse(options, InputDialect.NATIVE), table.definition()));
+            for (int index = 0; index < plan.inputOptions().size(); index++) {
+                RowMapping.checkColumnOrder(
+                        InputOptions.parse(plan.inputOptions().get(index), InputDialect.NATIVE),
+                        tables.get(spec.listTableIndexes(index).getFirst()).definition());
+            }
         }
         sendSubmission(
                 context,
@@ -153,18 +182,18 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                         plan.computeVersion2Fingerprint(),
                         plan.fingerprint(),
                         null),
-                table);
+                tables);
         context.getSession().getTransaction().recordImmediateChange();
         return original == null ? StatementResult.DONE : StatementResult.ofDuplicate(label, original);
     }
 
     /// A conflict opens no transaction, so the history does not show it.
-    private void sendSubmission(StatementContext context, SubmitFileLoad submission, TableDescriptor table) {
+    private void sendSubmission(StatementContext context, SubmitFileLoad submission, List<TableDescriptor> tables) {
         try {
             submission
                     .createCommands(
                             context.readCatalog().featureLevel(),
-                            table.getSchema().isKeyTable())
+                            tables.stream().anyMatch(table -> table.getSchema().isKeyTable()))
                     .forEach(context::callCoordinator);
         } catch (CinderException failure) {
             if (failure.getCode() == ErrorCode.LABEL_CONFLICT) {
@@ -179,15 +208,26 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
         }
     }
 
-    private static String getTableName(FileLoadStatement.LoadLabel load) {
-        String name = load.descriptions().getFirst().tableName();
-        if (!load.descriptions().stream()
-                .allMatch(description -> description.tableName().equalsIgnoreCase(name))) {
-            throw new CinderException(
-                    ErrorCode.UNSUPPORTED,
-                    "A load into several tables is not supported: use one LOAD LABEL for each table");
+    /// Returns the indexes in `tables` of the table and the child tables of a description, and adds those that it
+    /// lacks.
+    private static List<Integer> addTables(
+            List<TableDescriptor> tables,
+            String tableName,
+            Map<String, String> options,
+            Function<String, TableDescriptor> readTable) {
+        List<Integer> indexes = new ArrayList<>();
+        for (String name : Iterables.concat(
+                List.of(tableName), Lists.transform(ChildTable.parseTables(options), ChildTable::tableName))) {
+            int index = Iterables.indexOf(tables, table -> table.getName().equalsIgnoreCase(name));
+            if (index < 0) {
+                index = tables.size();
+                tables.add(readTable.apply(name));
+            }
+            OptionReader.checkOption(
+                    !indexes.contains(index), "Table '%s' cannot be its own child table".formatted(name));
+            indexes.add(index);
         }
-        return name;
+        return indexes;
     }
 
     private static StatementResult listJobs(
@@ -198,17 +238,18 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
         DatabaseDescriptor database = context.readDatabase(databaseName);
         UserAccount account = context.getAccount();
         Catalog catalog = context.readCatalog();
-        Function<FileLoadStatus, String> getGrantName =
-                job -> catalog.getGrantName(job.transaction().tableId());
+        Function<FileLoadStatus, Stream<String>> streamGrantNames =
+                job -> job.transaction().listTableIds().stream().map(catalog::getGrantName);
         List<FileLoadStatus> jobs = context.callCoordinator(new ListFileLoads(database.id())).jobs().stream()
-                .filter(job -> account.hasPrivilege(Privilege.LOAD, database.name(), getGrantName.apply(job)))
+                .filter(job -> streamGrantNames
+                        .apply(job)
+                        .allMatch(name -> account.hasPrivilege(Privilege.LOAD, database.name(), name)))
                 .filter(condition)
                 .toList();
-        return FileLoadListing.createTable(job -> account.canReadLoadInput(
-                        job.transaction().userName(),
-                        job.transaction().beginIndex(),
-                        database.name(),
-                        getGrantName.apply(job)))
+        return FileLoadListing.createTable(job -> streamGrantNames
+                        .apply(job)
+                        .allMatch(name -> account.canReadLoadInput(
+                                job.transaction().userName(), job.transaction().beginIndex(), database.name(), name)))
                 .withTimeZone(context.getSession().getVariables().getTimeZone())
                 .createResult(jobs, filter);
     }

@@ -2,8 +2,11 @@ package io.cinder.server.fileload;
 
 import static io.cinder.format.OptionReader.checkOption;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.Values;
+import io.cinder.format.ChildTable;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
 import io.cinder.format.OptionReader;
@@ -81,13 +84,30 @@ final class FileLoadProperties {
     Map<String, String> resolveOptions(FileLoadStatement.DataDescription description) {
         Map<String, String> options = new TreeMap<>(inputOptions);
         options.putAll(OptionReader.normalizeNames(description.options()));
-        Set<String> unknownNames = new TreeSet<>(InputOptions.findUnknownNames(options));
+        // Without FORMAT AS, the extension of each file gives the format, which the plan checks.
+        Map<String, String> checkedOptions = new TreeMap<>(options);
+        if (!ChildTable.parseTables(options).isEmpty()) {
+            checkedOptions.putIfAbsent("format", "json");
+        }
+        Set<String> unknownNames = new TreeSet<>(InputOptions.findUnknownNames(checkedOptions));
         unknownNames.remove(FileOptions.COLUMNS_FROM_PATH);
         checkOption(unknownNames.isEmpty(), "The load properties " + unknownNames + " are not supported");
         checkOption(
-                InputOptions.parse(options, InputDialect.NATIVE).changes().debezium() == null,
+                InputOptions.parse(checkedOptions, InputDialect.NATIVE)
+                                .changes()
+                                .debezium()
+                        == null,
                 "Only a routine load supports the option envelope");
         return options;
+    }
+
+    /// Throws for an overwrite, which a load into several tables does not support.
+    void checkAppends() {
+        if (overwrites) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED,
+                    "overwrite=true requires a load into one table; load other tables, and copy them with INSERT OVERWRITE in one transaction");
+        }
     }
 
     FileLoadSpec.@Nullable Overwrite createOverwrite(

@@ -14,6 +14,7 @@ import io.cinder.load.push.PushReport;
 import io.cinder.load.push.PushRequest;
 import io.cinder.load.push.PushService;
 import io.cinder.load.push.StreamLoadLabels;
+import io.cinder.protocol.twophase.Addressing;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
@@ -116,11 +117,18 @@ public final class HttpPushes {
             PushRequest request,
             TransactionStatus target,
             BiConsumer<PushOutcome, Map<String, Object>> responder) {
+        Addressing addressing = TransactionAddressing.getAddressing(exchange);
+        boolean isMultiTable = TransactionAddressing.isMultiTable(exchange);
+        OptionReader.checkOption(
+                isMultiTable || request.options().input().childTables().isEmpty(),
+                "In a transaction, option child_tables requires transaction_type=multi on each request");
         loadBody(
                 exchange,
                 request,
                 /* isTwoPhase= */ true,
-                body -> pushes.appendRows(request, body, target, TransactionAddressing.getAddressing(exchange)),
+                body -> isMultiTable
+                        ? pushes.appendTableRows(request, body, target, addressing)
+                        : pushes.appendRows(request, body, target, addressing),
                 responder);
     }
 

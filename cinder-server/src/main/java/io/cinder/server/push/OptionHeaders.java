@@ -37,6 +37,7 @@ final class OptionHeaders {
             "label",
             "two_phase_commit",
             "txn_operation",
+            TransactionAddressing.TYPE_HEADER,
             "idle_transaction_timeout",
             TransactionAddressing.ID_PARAMETER,
             TransactionAddressing.PREVIOUS_ID_PARAMETER);

@@ -54,6 +54,10 @@ public final class PushRoutes {
         exchange.getAccount().checkPrivilege(Privilege.LOAD, databaseName, tableName);
         RequestChecks.checkParameters(exchange, OptionHeaders.ENCODED_HEADER_PARAMETER);
         RequestChecks.checkBodyFraming(exchange);
+        if (TransactionAddressing.isMultiTable(exchange)) {
+            throw new CinderException(
+                    ErrorCode.UNSUPPORTED, "Only the requests under /api/transaction/ take transaction_type=multi");
+        }
         OptionHeaders.findOption(exchange, TWO_PHASE_HEADER).ifPresent(PushRoutes::checkTwoPhaseValue);
         // Only the resolved label must be valid: the suffix of a retry may exceed the maximum length.
         Optional<Label> statedLabel = findLabel(exchange, dialect).map(Label::new);

@@ -64,7 +64,7 @@ public final class StarRocksTransactionRoutes {
         Label label = getLabel(exchange);
         var request = new TransactionRequest(
                 getHeader(exchange, "db"),
-                getHeader(exchange, "table"),
+                TransactionAddressing.isMultiTable(exchange) ? "" : getHeader(exchange, "table"),
                 label,
                 exchange.getAccount().name(),
                 PushOptions.readTimeout(headers),

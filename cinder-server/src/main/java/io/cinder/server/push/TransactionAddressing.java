@@ -7,6 +7,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
+import io.cinder.format.OptionReader;
 import io.cinder.load.transaction.ReusedLabelFence;
 import io.cinder.protocol.twophase.Addressing;
 import io.cinder.protocol.twophase.TransactionSelector;
@@ -32,6 +33,7 @@ import java.util.Optional;
 final class TransactionAddressing {
     static final String ID_PARAMETER = "txn_id";
     static final String PREVIOUS_ID_PARAMETER = "previous_txn_id";
+    static final String TYPE_HEADER = "transaction_type";
     private static final int TEMPORARY_REDIRECT = 307;
 
     private TransactionAddressing() {}
@@ -50,10 +52,19 @@ final class TransactionAddressing {
         return findParameter(exchange, "label").map(Label::parse);
     }
 
+    /// Returns the table on which the transaction must have begun. A step of a multi-table one may name any table.
     static Optional<String> findTableName(HttpExchange exchange) {
         return exchange.findPathParameter("table")
                 .or(() -> exchange.findHeader("table"))
-                .filter(name -> !name.isEmpty());
+                .filter(name -> !name.isEmpty() && !isMultiTable(exchange));
+    }
+
+    static boolean isMultiTable(HttpExchange exchange) {
+        String type = OptionHeaders.findOption(exchange, TYPE_HEADER).orElse("");
+        OptionReader.checkOption(
+                type.isEmpty() || type.equalsIgnoreCase("multi"),
+                "Invalid option %s='%s': expected multi".formatted(TYPE_HEADER, type));
+        return !type.isEmpty();
     }
 
     static boolean namesOnlyLabel(HttpExchange exchange) {

@@ -57,7 +57,12 @@ public final class TransactionGateway {
             @Nullable Duration idleTimeout,
             @Nullable Duration preparedTimeout) {
         UserAccount account = exchange.getAccount();
-        account.checkPrivilege(Privilege.LOAD, request.databaseName(), request.tableName());
+        boolean isMultiTable = TransactionAddressing.isMultiTable(exchange);
+        if (!isMultiTable) {
+            account.checkPrivilege(Privilege.LOAD, request.databaseName(), request.tableName());
+        } else if (!account.hasPrivilegeOnAnyTable(Privilege.LOAD, request.databaseName())) {
+            throw account.createDenial("the LOAD privilege on a table of the database");
+        }
         TransactionId previousId = TransactionAddressing.findId(exchange, TransactionAddressing.PREVIOUS_ID_PARAMETER)
                 .orElse(null);
         // A client that knows the previous ID does not depend on redirects.
@@ -65,8 +70,9 @@ public final class TransactionGateway {
                         .isPresent()
                 ? Addressing.ID
                 : null;
-        BeginTwoPhase.Response response = awaitStep(
-                () -> transactions.beginTransaction(request, idleTimeout, preparedTimeout, previousId, addressing));
+        BeginTwoPhase.Response response = awaitStep(() -> isMultiTable
+                ? transactions.beginMultiTable(request, idleTimeout, preparedTimeout, previousId, addressing)
+                : transactions.beginTransaction(request, idleTimeout, preparedTimeout, previousId, addressing));
         if (response.outcome() == BeginTwoPhase.Outcome.OPENED
                 && response.status().holdsReusedLabel()) {
             String clientHost = TransactionAddressing.getSender(exchange).host();
@@ -117,7 +123,10 @@ public final class TransactionGateway {
                         .filter(name -> mayHaveBegunOn(status, name)
                                 && account.hasPrivilege(Privilege.LOAD, databaseName, name))
                         .isPresent();
-        if (!mayLoadOriginalName && !account.hasPrivilege(Privilege.LOAD, databaseName, getTableName(status))) {
+        boolean mayLoadFirstTable = mayLoadOriginalName
+                || (isOwner(account, status) && !status.hasTable())
+                || account.hasPrivilege(Privilege.LOAD, databaseName, getTableName(status));
+        if (!mayLoadFirstTable || !hasPrivilegeOnOtherTables(account, Privilege.LOAD, databaseName, status)) {
             throw account.createDenial("the LOAD privilege on the table of the transaction");
         }
         checkNames(exchange, databaseName, status);
@@ -210,7 +219,12 @@ public final class TransactionGateway {
                             .findTable(databaseName, name)
                             .filter(table -> table.id().equals(status.tableId()))
                             .isEmpty()) {
-                throw createMismatch("did not begin on table '%s'".formatted(name));
+                throw createMismatch("did not begin on table '%s'%s"
+                        .formatted(
+                                name,
+                                status.hasTable() && status.listOtherTableIds().isEmpty()
+                                        ? ""
+                                        : "; send transaction_type=multi with each request"));
             }
         });
         TransactionAddressing.findLabel(exchange).ifPresent(label -> {
@@ -232,7 +246,7 @@ public final class TransactionGateway {
     private void checkOwner(UserAccount account, String databaseName, TransactionStatus status) {
         if (status.origin() != null
                 && !isOwner(account, status)
-                && !account.hasPrivilege(Privilege.ADMIN, databaseName, getTableName(status))) {
+                && !hasPrivilegeOnAllTables(account, Privilege.ADMIN, databaseName, status)) {
             throw account.createDenial("the ADMIN privilege on the table, because another user began the transaction");
         }
     }
@@ -240,8 +254,21 @@ public final class TransactionGateway {
     private TransactionStatus redactAbortReason(UserAccount account, String databaseName, TransactionStatus status) {
         boolean showsReason = status.abortReason() == null
                 || isOwner(account, status)
-                || account.hasPrivilege(Privilege.SELECT, databaseName, getTableName(status));
+                || hasPrivilegeOnAllTables(account, Privilege.SELECT, databaseName, status);
         return showsReason ? status : status.withAbortReason("reading the reason needs the SELECT privilege");
+    }
+
+    private boolean hasPrivilegeOnAllTables(
+            UserAccount account, Privilege privilege, String databaseName, TransactionStatus status) {
+        return account.hasPrivilege(privilege, databaseName, getTableName(status))
+                && hasPrivilegeOnOtherTables(account, privilege, databaseName, status);
+    }
+
+    private boolean hasPrivilegeOnOtherTables(
+            UserAccount account, Privilege privilege, String databaseName, TransactionStatus status) {
+        return status.listOtherTableIds().stream()
+                .allMatch(tableId -> account.hasPrivilege(
+                        privilege, databaseName, metadata.getCachedCatalog().getGrantName(tableId)));
     }
 
     private String getTableName(TransactionStatus status) {

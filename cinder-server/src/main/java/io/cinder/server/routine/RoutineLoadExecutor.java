@@ -2,6 +2,7 @@ package io.cinder.server.routine;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.format.ChildTable;
 import io.cinder.format.InputPlan;
 import io.cinder.format.OptionReader;
 import io.cinder.load.kafka.KafkaSettings;
@@ -10,9 +11,11 @@ import io.cinder.load.routine.EventLog;
 import io.cinder.load.routine.FieldTypeCheck;
 import io.cinder.load.routine.JobDefaults;
 import io.cinder.load.routine.JobExpressions;
+import io.cinder.load.routine.JobTables;
 import io.cinder.load.transform.RowMapping;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
+import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.routine.AlterRoutineLoad;
 import io.cinder.protocol.routine.CreateRoutineLoad;
@@ -98,7 +101,9 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         RoutineLoadSpec spec = RoutineLoadProperties.parseSpec(
                 JobDefaults.addCurrentDefaults(normalizeProperties(statement.settings())), sourceProperties);
         JobOptions.checkEnabled(spec.properties(), context);
-        RowMapping mapping = EventEncoder.createMapping(spec, List.of(), table.definition(), Instant.now())
+        spec = JobTables.resolveNames(context.readCatalog(), table, spec);
+        RowMapping mapping = EventEncoder.createMapping(
+                        spec, List.of(), readDefinitions(table, spec, context), Instant.now())
                 .checkRounding();
         RowMapping.checkColumnOrder(mapping.getInputPlan().getOptions(), table.definition());
         StartTimeParser timeParser = createTimeParser(mapping, context);
@@ -138,8 +143,14 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
                 JobDefaults.applyChanges(previous.properties(), normalizeProperties(statement.settings())),
                 mergeProperties(previous.sourceProperties(), sourceChanges));
         JobOptions.checkEnabled(spec.properties(), context);
+        spec = ChildTable.isStated(normalizeProperties(statement.settings()))
+                ? JobTables.resolveNames(context.readCatalog(), current.table(), spec)
+                : spec.withChildTableIds(previous.childTableIds());
         RowMapping mapping = EventEncoder.createMapping(
-                        spec, current.getJob().columnNames(), current.table().definition(), Instant.now())
+                        spec,
+                        current.getJob().columnNames(),
+                        readDefinitions(current.table(), spec, context),
+                        Instant.now())
                 .checkRounding();
         FieldTypeCheck.checkFields(
                 mapping,
@@ -163,6 +174,16 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
                 current.getJob().name(),
                 start);
         return StatementResult.DONE;
+    }
+
+    /// Returns `table` and the child tables of `spec`, if the user may load those.
+    private static List<TableDefinition> readDefinitions(
+            TableDescriptor table, RoutineLoadSpec spec, StatementContext context) {
+        JobTables target = JobTables.resolveIds(context.readCatalog(), table, spec);
+        target.tables()
+                .forEach(each ->
+                        context.getAccount().checkPrivilege(Privilege.LOAD, target.databaseName(), each.getName()));
+        return target.listDefinitions();
     }
 
     private static Map<String, String> normalizeProperties(RoutineLoadStatement.Settings settings) {
@@ -197,9 +218,11 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
 
     private static StatementResult showErrors(VisibleJob job, RowFilter filter, StatementContext context) {
         if (!job.showsValues()) {
-            context.getAccount()
-                    .checkPrivilege(
-                            Privilege.SELECT, job.databaseName(), job.table().getName());
+            Catalog catalog = context.readCatalog();
+            job.getJob()
+                    .listTableIds()
+                    .forEach(tableId -> context.getAccount()
+                            .checkPrivilege(Privilege.SELECT, job.databaseName(), catalog.getGrantName(tableId)));
         }
         return SKIPPED_RECORDS.createResult(
                 context.callCoordinator(new ListSkippedRecords(job.getJob().getId()))
@@ -232,12 +255,13 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
                                 database.name(),
                                 table,
                                 status,
-                                context.getAccount()
-                                        .canReadLoadInput(
-                                                status.job().userName(),
-                                                status.job().ownerIndex(),
-                                                database.name(),
-                                                table.getName())))
+                                status.job().listTableIds().stream()
+                                        .allMatch(tableId -> context.getAccount()
+                                                .canReadLoadInput(
+                                                        status.job().userName(),
+                                                        status.job().ownerIndex(),
+                                                        database.name(),
+                                                        catalog.getGrantName(tableId)))))
                         .stream())
                 .filter(job -> context.getAccount()
                         .hasPrivilege(

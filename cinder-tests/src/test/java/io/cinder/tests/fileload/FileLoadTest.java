@@ -347,7 +347,7 @@ class FileLoadTest {
             ("DIRECTORY/a.csv", "DIRECTORY/*.json") INTO TABLE sales)                                  | No file matches
             ("DIRECTORY/a.csv") INTO TABLE sales) PROPERTIES ("skip_line" = "1")                       | skip_line
             ("DIRECTORY/a.csv") INTO TABLE sales) PROPERTIES ("overwrite" = "true")                    | requires PARTITION
-            ("DIRECTORY/a.csv") INTO TABLE sales, DATA INFILE ("DIRECTORY/a.csv") INTO TABLE returns)  | several tables
+            ("DIRECTORY/a.csv") INTO TABLE sales, DATA INFILE ("DIRECTORY/a.csv") INTO TABLE returns)  | returns
             ("s3://bucket/a.csv") INTO TABLE sales) WITH S3 ("s3.access_key" = "a", "s3.secret_key" = "b") | s3.endpoint
             """)
     void refusesInvalidStatementBeforeItStartsJob(String ending, String expectedMessage) throws IOException {

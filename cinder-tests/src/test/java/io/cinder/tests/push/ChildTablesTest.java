@@ -9,10 +9,8 @@ import io.cinder.client.Push;
 import io.cinder.client.PushResult;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
-import io.cinder.tools.support.RawHttpClient;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.Waits;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -146,9 +144,10 @@ class ChildTablesTest {
                 TestCluster.TIMEOUT,
                 () -> cluster.sendRequest(0, history).body().contains("$.lines[1]"));
 
-        assertThat(sendAsUser(user, push)).contains("ACCESS_DENIED", "receipt_lines");
+        assertThat(Receipts.sendAsUser(cluster, user, push)).contains("ACCESS_DENIED", "receipt_lines");
         assertThat(cluster.sendRequest(0, rejectedRows).body()).contains("$.lines[1]");
-        assertThat(sendAsUser(user, rejectedRows) + sendAsUser(user, history)).doesNotContain("$.lines[1]");
+        assertThat(Receipts.sendAsUser(cluster, user, rejectedRows) + Receipts.sendAsUser(cluster, user, history))
+                .doesNotContain("$.lines[1]");
         assertThat(countRows()).isEqualTo("0|0|0");
     }
 
@@ -157,13 +156,6 @@ class ChildTablesTest {
         options.putAll(changedOptions);
         return cluster.getClient()
                 .pushBatch(Push.ofText(database, "receipts", label, body).withOptions(options));
-    }
-
-    private String sendAsUser(String user, RawRequest request) {
-        String authorization = "Basic " + Base64.getEncoder().encodeToString((user + ":long-password").getBytes(UTF_8));
-        try (var client = new RawHttpClient(cluster.getNodes().getFirst().getHttpUrl(), authorization)) {
-            return client.sendRequest(request, TestCluster.TIMEOUT).body();
-        }
     }
 
     private String countRows() {

@@ -1,8 +1,14 @@
 package io.cinder.tests.push;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cinder.client.ChildTables;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.support.RawHttpClient;
+import io.cinder.tools.support.RawRequest;
+import java.util.Base64;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,7 +30,11 @@ public final class Receipts {
 
     /// `payments` is a key table.
     public static String createDatabase(TestCluster cluster) {
-        return cluster.createDatabase(
+        return cluster.createDatabase(listCreateStatements().toArray(String[]::new));
+    }
+
+    public static List<String> listCreateStatements() {
+        return List.of(
                 "CREATE TABLE receipts (id BIGINT NOT NULL, day DATE NOT NULL, total INT)",
                 "CREATE TABLE receipt_lines (id BIGINT NOT NULL, day DATE NOT NULL, line_no INT NOT NULL, sku VARCHAR(8), amount INT) PARTITION BY date_trunc('day', day)",
                 "CREATE TABLE payments (id BIGINT NOT NULL, method VARCHAR(8) NOT NULL, amount INT) PRIMARY KEY (id, method)");
@@ -48,6 +58,14 @@ public final class Receipts {
 
     public static String formatReceipts(int startId, int endId) {
         return IntStream.range(startId, endId).mapToObj(Receipts::formatReceipt).collect(Collectors.joining());
+    }
+
+    /// Returns the body of the response. The user has the password `long-password`.
+    public static String sendAsUser(TestCluster cluster, String user, RawRequest request) {
+        String authorization = "Basic " + Base64.getEncoder().encodeToString((user + ":long-password").getBytes(UTF_8));
+        try (var client = new RawHttpClient(cluster.getNodes().getFirst().getHttpUrl(), authorization)) {
+            return client.sendRequest(request, TestCluster.TIMEOUT).body();
+        }
     }
 
     /// Returns the row counts of the three tables at one snapshot, as in `2|5|2`.
