@@ -39,6 +39,7 @@ import io.cinder.protocol.transaction.AbortTransaction;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.TransactionRecord;
+import io.cinder.protocol.transport.TrafficClass;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedCoordinator;
 import io.cinder.simulation.cluster.SimulatedNode;
@@ -150,6 +151,22 @@ class FileLoadFaultTest {
         cluster.getNodes().subList(0, 2).forEach(SimulatedNode::restart);
 
         assertThat(awaitCommit().progress().repeatedSplitCount()).isZero();
+    }
+
+    @Test
+    void copiesMissedRunsWhileSplitsStillRun() {
+        assumeTrue(writesRuns);
+        SimulatedNode slowNode = cluster.getNodes().getFirst();
+        submitJob("nightly", formatRows(ROW_COUNT), SPLIT_COUNT, null);
+        runUntilCompleted(1);
+        simulation.getNetwork().setFrameFilter(frame -> frame.trafficClass() != TrafficClass.BULK || !frame.destination().equals(slowNode.getProcess().getAddress()));
+        runUntilCompleted(SPLIT_COUNT / 2);
+        simulation.getNetwork().setFrameFilter(_ -> true);
+        cluster.getFileStore().setReadFault(_ -> getRunningProcess().blockCurrentThread(Duration.ofSeconds(1)));
+
+        assertThat(awaitCommit().progress().counters().loadedRowCount()).isEqualTo(ROW_COUNT);
+        assertThat(slowNode.readCounter("cinder_storage_copied_run_bytes", "step", "splits")).isPositive();
+        assertThat(slowNode.readCounter("cinder_storage_copied_run_bytes", "step", "assembly")).isZero();
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.correction.PollPurgePass;
+import io.cinder.protocol.fileload.CopyRun;
 import io.cinder.protocol.fileload.FetchStagedSegment;
 import io.cinder.protocol.fileload.ReadRun;
 import io.cinder.protocol.fileload.StageSegments;
@@ -42,6 +43,7 @@ import io.cinder.storage.replica.ReplicaStore;
 import io.cinder.storage.replica.RowsetVerifier;
 import io.cinder.storage.replica.SnapshotReader;
 import io.cinder.storage.staging.PartAssembler;
+import io.cinder.storage.staging.RunCollector;
 import io.cinder.storage.staging.RunStore;
 import io.cinder.storage.staging.StagingStore;
 import io.cinder.storage.store.SegmentStore;
@@ -85,6 +87,7 @@ public final class StorageService {
     private final SnapshotReader reader;
     private final StorageMetrics metrics;
     private final RunStore runStore;
+    private final RunCollector runCollector;
     private final PartAssembler partAssembler;
     private final CompletableFuture<CinderException> termination = new CompletableFuture<>();
     private final List<Consumer<Heartbeat.Response>> heartbeatListeners = new ArrayList<>();
@@ -133,8 +136,9 @@ public final class StorageService {
                 viewBuffers);
         metrics = new StorageMetrics(segments, replicas, pending, compactor, keyTablets, repairs, registry);
         runStore = new RunStore(context, segments, replicas);
+        runCollector = new RunCollector(context, peers, runStore, replicas, registry);
         partAssembler =
-                new PartAssembler(context, replicas, pending, runStore, peers, checkpointer, lifecycle::checkServing);
+                new PartAssembler(context, replicas, pending, runCollector, peers, checkpointer, lifecycle::checkServing);
         registerLoadHandlers();
         registerPeerHandlers(mergeExchange);
         addMaintenanceJobs();
@@ -243,6 +247,11 @@ public final class StorageService {
         lifecycle.registerHandler(FetchStagedSegment.class, staging::fetchStagedSegment);
         lifecycle.registerHandler(WriteRun.class, runStore::writeRun);
         lifecycle.registerHandler(ReadRun.class, runStore::readRun);
+        context.rpc().registerReceiver(CopyRun.class, (_, request) -> {
+            if (lifecycle.isServing()) {
+                runCollector.queueCopy(request);
+            }
+        });
     }
 
     private void registerPeerHandlers(MergeExchange mergeExchange) {

@@ -8,6 +8,7 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.fileload.AssignTablets;
 import io.cinder.protocol.fileload.FileTaskException;
+import io.cinder.protocol.fileload.CopyRun;
 import io.cinder.protocol.fileload.PollFileTask;
 import io.cinder.protocol.fileload.RunId;
 import io.cinder.protocol.fileload.RunRange;
@@ -25,7 +26,7 @@ import java.util.function.BooleanSupplier;
 
 /// Sends one run to the replicas of its tablet. It belongs to the event loop.
 ///
-/// It needs a majority. Then it waits for the others only as long again, because they can copy the run later.
+/// It needs a majority. Then it waits for the others only as long again, because they can copy the rest from it.
 final class RunTransfer {
     /// A write may queue behind the replica's other writes.
     private static final Duration RANGE_TIMEOUT = Duration.ofSeconds(10);
@@ -79,6 +80,7 @@ final class RunTransfer {
             result.completeExceptionally(new CinderException(ErrorCode.TIMEOUT, "The run is no longer needed"));
         }
         if (result.isDone()) {
+            requestCopy(replica);
             return;
         }
         long requestNanos = scheduler.getNanoTime();
@@ -104,8 +106,15 @@ final class RunTransfer {
                         scheduler.schedule(OVERLOAD_PAUSE, () -> sendRange(replica, 0));
                     } else {
                         recordFailure(replica.getId(), failure);
+                        requestCopy(replica);
                     }
                 });
+    }
+
+    /// Call it when no write to `replica` is in progress, so that its copy continues after the last one.
+    private void requestCopy(NodeDescriptor replica) {
+        var _ = result.thenAccept(
+                majority -> node.rpc().send(replica.address(), new CopyRun(transactionId, runId, majority)));
     }
 
     private void addHolder(NodeIncarnation holder) {

@@ -53,7 +53,7 @@ public final class PartAssembler {
     private final NodeContext context;
     private final ReplicaStore replicas;
     private final PendingStore pending;
-    private final RunStore runStore;
+    private final RunCollector runCollector;
     private final PeerClient peers;
     private final Checkpointer checkpointer;
 
@@ -71,14 +71,14 @@ public final class PartAssembler {
             NodeContext context,
             ReplicaStore replicas,
             PendingStore pending,
-            RunStore runStore,
+            RunCollector runCollector,
             PeerClient peers,
             Checkpointer checkpointer,
             Runnable readinessCheck) {
         this.context = context;
         this.replicas = replicas;
         this.pending = pending;
-        this.runStore = runStore;
+        this.runCollector = runCollector;
         this.peers = peers;
         this.checkpointer = checkpointer;
         this.readinessCheck = readinessCheck;
@@ -202,8 +202,7 @@ public final class PartAssembler {
         if (!task.splits().isEmpty()) {
             disk.getMonitor().checkSpaceForFileLoads();
         }
-        return new RunCollector(context, peers, runStore, task.transactionId(), disk, isCancelled)
-                .collectRuns(runs)
+        return runCollector.collectRuns(task.transactionId(), runs, disk, isCancelled)
                 .thenCompose(collected -> {
                     Supplier<CompletableFuture<Void>> mergeStagedSegments = () -> writePart(
                             disk,

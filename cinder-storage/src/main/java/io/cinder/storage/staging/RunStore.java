@@ -54,6 +54,7 @@ public final class RunStore {
         private final StorageDisk disk;
         private final SegmentFileWriter writer;
         private final StreamVerifier verifier = new StreamVerifier();
+        private long nextOffset;
 
         private RunWriter(LoadRuns load, RunId runId) {
             this.load = load;
@@ -63,7 +64,12 @@ public final class RunStore {
             writer = disk.createWriter();
         }
 
+        long getNextOffset() {
+            return nextOffset;
+        }
+
         CompletableFuture<?> writeRange(RunRange range) {
+            nextOffset = range.getEndOffset();
             ByteBuffer bytes = range.bytes().duplicate();
             if (!range.isLast()) {
                 return disk.submitTask(WorkClass.BULK_IO, () -> {
@@ -96,7 +102,6 @@ public final class RunStore {
 
     private static final class IncomingRun {
         final RunWriter writer;
-        long nextOffset;
         boolean isWriting;
         Cancellable timer = () -> {};
 
@@ -133,13 +138,12 @@ public final class RunStore {
             incomingRuns.put(runId, new IncomingRun(createWriter(request.transactionId(), runId)));
         }
         IncomingRun run = incomingRuns.get(runId);
-        if (run == null || run.isWriting || run.nextOffset != range.offset()) {
+        if (run == null || run.isWriting || run.writer.getNextOffset() != range.offset()) {
             throw new CinderException(
                     ErrorCode.TIMEOUT, "The node does not expect offset=%d of %s".formatted(range.offset(), runId));
         }
         run.timer.cancel();
         run.isWriting = true;
-        run.nextOffset = range.getEndOffset();
         return run.writer
                 .writeRange(range)
                 .whenComplete((_, failure) -> {
@@ -179,7 +183,18 @@ public final class RunStore {
                 .map(StoredRun::output);
     }
 
-    RunWriter createWriter(TransactionId transactionId, RunId runId) {
+    /// Takes over the writer of an incoming run, whose sender then gets an error, or else starts the run again.
+    RunWriter resumeWriter(TransactionId transactionId, RunId runId) {
+        IncomingRun run = incomingRuns.get(runId);
+        if (run == null || run.isWriting) {
+            return createWriter(transactionId, runId);
+        }
+        incomingRuns.remove(runId);
+        run.timer.cancel();
+        return run.writer;
+    }
+
+    private RunWriter createWriter(TransactionId transactionId, RunId runId) {
         return new RunWriter(loads.computeIfAbsent(transactionId, this::openLoad), runId);
     }
 
