@@ -6,7 +6,6 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
-import io.cinder.format.InputChunk;
 import io.cinder.format.InputFormat;
 import io.cinder.format.InputOptions;
 import io.cinder.load.admission.FlowKey;
@@ -42,8 +41,6 @@ public final class LoadPipeline {
     /// The assumed ratio of decompressed to compressed size.
     private static final int COMPRESSION_RATIO = 16;
 
-    private static final InputPart NO_INPUT = new InputPart(List.of(), 0, false);
-
     /// A pipeline takes these states in order, except that each can be followed by `CLOSED`.
     private enum State {
         /// It waits for admission, and reads nothing.
@@ -59,17 +56,13 @@ public final class LoadPipeline {
 
     private record Target(RowEncoder encoder, RowCounters counters, SegmentBuffer segments) {}
 
-    /// @param copiedBytes the input that was charged at a preemption
-    private record TaskResult(
-            StreamReader.Step step, @Nullable EncodedChunk encodedChunk, long copiedBytes) {}
-
     private record Task(
             long index,
             ReservedPart input,
             long grantedBytes,
             ChunkWork work,
-            TaskQueue.Submission<TaskResult> submission) {
-        CompletableFuture<TaskResult> result() {
+            TaskQueue.Submission<ChunkWork.Result> submission) {
+        CompletableFuture<ChunkWork.Result> result() {
             return submission.result();
         }
     }
@@ -316,24 +309,34 @@ public final class LoadPipeline {
 
     private void submitTask() {
         resizeGrant(computeTaskCost());
-        ReservedPart next = hasMoreOutput ? new ReservedPart(NO_INPUT, chunkBytes) : feeder.removePart();
+        ReservedPart next = hasMoreOutput ? new ReservedPart(ChunkWork.NO_INPUT, chunkBytes) : feeder.removePart();
         account.addBytes(hasMoreOutput ? chunkBytes : 0);
         long taskIndex = startedTaskCount++;
         RowEncoder encoder = target == null ? null : target.encoder();
         var work = new ChunkWork(
-                taskIndex,
+                reader,
                 next.part(),
                 encoder,
-                isBehindInput() && context.tasks().hasIdleWorker());
-        Function<TaskWorkspace, TaskResult> task = workspace -> {
+                isBehindInput() && context.tasks().hasIdleWorker(),
+                step -> context.scheduler().execute(() -> {
+                    releaseReader(taskIndex, step);
+                    processPendingWork();
+                }),
+                sizeBytes -> context.scheduler().execute(() -> {
+                    if (state != State.CLOSED) {
+                        account.addBytes(sizeBytes);
+                    }
+                }));
+        Function<TaskWorkspace, ChunkWork.Result> task = workspace -> {
             long startNanos = context.scheduler().getNanoTime();
             try {
+                workspace.setCancellation(result::isDone);
                 return work.runTask(workspace);
             } finally {
                 taskNanos.addAndGet(context.scheduler().getNanoTime() - startNanos);
             }
         };
-        TaskQueue.Submission<TaskResult> submission = context.tasks().queueTask(selectWorkClass(), expressionKey, task);
+        TaskQueue.Submission<ChunkWork.Result> submission = context.tasks().queueTask(selectWorkClass(), expressionKey, task);
         tasks.add(new Task(taskIndex, next, grantedBytes, work, submission));
         var _ = submission.overrun().thenRun(() -> {
             ticket.addSlowTasks(1);
@@ -342,75 +345,6 @@ public final class LoadPipeline {
         grantedBytes = 0;
         hasMoreOutput = false;
         Futures.addCallback(submission.result(), context.scheduler(), _ -> consumeResults(), _ -> consumeResults());
-    }
-
-    /// Runs on a worker, and again after each preemption. Only the first run reads input, and a Parquet reader keeps
-    /// its batch.
-    private final class ChunkWork {
-        private final long taskIndex;
-        private InputPart part;
-        private final @Nullable RowEncoder encoder;
-        private final boolean parsesInParallel;
-        private StreamReader.@Nullable Step retainedStep;
-        private long retainedBytes;
-
-        ChunkWork(long taskIndex, InputPart part, @Nullable RowEncoder encoder, boolean parsesInParallel) {
-            this.parsesInParallel = parsesInParallel;
-            this.taskIndex = taskIndex;
-            this.part = part;
-            this.encoder = encoder;
-        }
-
-        TaskResult runTask(TaskWorkspace workspace) {
-            workspace.setCancellation(result::isDone);
-            StreamReader.Step step = retainedStep != null ? retainedStep : readStep(workspace);
-            try {
-                return new TaskResult(
-                        step, step.encoding() == null ? null : step.encoding().encodeRows(workspace), retainedBytes);
-            } catch (TaskQueue.PreemptionException preemption) {
-                if (retainedStep == null) {
-                    retainedStep = retainStep(step);
-                }
-                throw preemption;
-            }
-        }
-
-        /// The caller releases the input.
-        InputPart takePart() {
-            InputPart taken = part;
-            part = NO_INPUT;
-            return taken;
-        }
-
-        private StreamReader.Step readStep(TaskWorkspace workspace) {
-            StreamReader.Step step = reader.readPart(takePart(), encoder, parsesInParallel, workspace);
-            if (step.encoding() != null && !step.isLast()) {
-                context.scheduler().execute(() -> {
-                    releaseReader(taskIndex, step);
-                    processPendingWork();
-                });
-            }
-            return step;
-        }
-
-        /// Copies the records out of the workspace, whose buffer may be far larger, and charges the copy.
-        private StreamReader.Step retainStep(StreamReader.Step step) {
-            if (!(step.encoding() instanceof StreamReader.TextEncoding text)) {
-                return step;
-            }
-            InputChunk chunk = text.chunk().copyChunk();
-            retainedBytes = chunk.buffer().length;
-            context.scheduler().execute(() -> {
-                if (state != State.CLOSED) {
-                    account.addBytes(chunk.buffer().length);
-                }
-            });
-            return new StreamReader.Step(
-                    new StreamReader.TextEncoding(text.encoder(), chunk),
-                    step.isLast(),
-                    step.hasMoreOutput(),
-                    step.retainedBytes());
-        }
     }
 
     /// Lets the next task use the reader. Only the first call for a task has an effect.
@@ -449,7 +383,7 @@ public final class LoadPipeline {
     }
 
     private void consumeResult(Task task) {
-        TaskResult taskResult = task.result().join();
+        ChunkWork.Result taskResult = task.result().join();
         boolean isLast = taskResult.step().isLast();
         account.addBytes(-task.input().reservedBytes() - taskResult.copiedBytes());
         ticket.addGrantedBytes(-task.grantedBytes());
