@@ -4,9 +4,9 @@ import java.time.Duration;
 
 /// How a [WorkPacer] adjusts its limit, which is a number of processors.
 enum PacingPolicy {
-    /// Beyond their minimum, which loads 3 TB of CSV in under five minutes on 240 nodes, file loads use only idle
+    /// Beyond their minimum, which loads 3 TB of CSV in about five minutes on 240 nodes, file loads use only idle
     /// processors. They stay paced between the requests of a lightly loaded node, which come seconds apart.
-    BULK(0.5, 0.5, Duration.ofSeconds(30)) {
+    BULK(0.5, 0.15, Duration.ofSeconds(30)) {
         private static final double MAX_WAIT_RATIO = 0.15;
 
         @Override
