@@ -161,10 +161,14 @@ public final class NodeServer {
                 CompletableFuture.runAsync(DistributedQueryEngine::warmUp, threads),
                 CompletableFuture.runAsync(RequestPathWarmUp::initializeClasses, threads));
         threads.execute(NativeCodec::loadLibraries);
-        threads.execute(() -> VectorSupport.runWarmUp(() -> {
-            ready.join();
-            RowPathWarmUp.compileKernels();
-        }));
+        threads.execute(() -> {
+            VectorSupport.runWarmUp(() -> {
+                ready.join();
+                RowPathWarmUp.compileKernels();
+            });
+            // The remaining code is at most a few times slower without it, whereas uncompiled kernels allocate.
+            ThreadPriority.lowerOptimizingCompiler();
+        });
         return classes;
     }
 

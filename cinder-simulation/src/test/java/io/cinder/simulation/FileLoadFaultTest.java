@@ -159,14 +159,19 @@ class FileLoadFaultTest {
         SimulatedNode slowNode = cluster.getNodes().getFirst();
         submitJob("nightly", formatRows(ROW_COUNT), SPLIT_COUNT, null);
         runUntilCompleted(1);
-        simulation.getNetwork().setFrameFilter(frame -> frame.trafficClass() != TrafficClass.BULK || !frame.destination().equals(slowNode.getProcess().getAddress()));
+        simulation
+                .getNetwork()
+                .setFrameFilter(frame -> frame.trafficClass() != TrafficClass.BULK
+                        || !frame.destination().equals(slowNode.getProcess().getAddress()));
         runUntilCompleted(SPLIT_COUNT / 2);
         simulation.getNetwork().setFrameFilter(_ -> true);
         cluster.getFileStore().setReadFault(_ -> getRunningProcess().blockCurrentThread(Duration.ofSeconds(1)));
 
         assertThat(awaitCommit().progress().counters().loadedRowCount()).isEqualTo(ROW_COUNT);
-        assertThat(slowNode.readCounter("cinder_storage_copied_run_bytes", "step", "splits")).isPositive();
-        assertThat(slowNode.readCounter("cinder_storage_copied_run_bytes", "step", "assembly")).isZero();
+        assertThat(slowNode.readCounter("cinder_storage_copied_run_bytes", "step", "splits"))
+                .isPositive();
+        assertThat(slowNode.readCounter("cinder_storage_copied_run_bytes", "step", "assembly"))
+                .isZero();
     }
 
     @Test

@@ -137,8 +137,8 @@ public final class StorageService {
         metrics = new StorageMetrics(segments, replicas, pending, compactor, keyTablets, repairs, registry);
         runStore = new RunStore(context, segments, replicas);
         runCollector = new RunCollector(context, peers, runStore, replicas, registry);
-        partAssembler =
-                new PartAssembler(context, replicas, pending, runCollector, peers, checkpointer, lifecycle::checkServing);
+        partAssembler = new PartAssembler(
+                context, replicas, pending, runCollector, peers, checkpointer, lifecycle::checkServing);
         registerLoadHandlers();
         registerPeerHandlers(mergeExchange);
         addMaintenanceJobs();

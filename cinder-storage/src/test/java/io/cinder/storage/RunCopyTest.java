@@ -60,7 +60,8 @@ class RunCopyTest {
     }
 
     private NodeIncarnation writeRange(int nodeIndex, ByteBuffer bytes) {
-        return cluster.callNode(nodeIndex, new WriteRun(transactionId, RUN_ID, new RunRange(sizeBytes, ROW_COUNT, 0, bytes)))
+        return cluster.callNode(
+                        nodeIndex, new WriteRun(transactionId, RUN_ID, new RunRange(sizeBytes, ROW_COUNT, 0, bytes)))
                 .holder();
     }
 
@@ -69,12 +70,15 @@ class RunCopyTest {
             copiedBytes += frame.trafficClass() == TrafficClass.BULK ? frame.bytes().length : 0;
             return true;
         });
-        cluster.getNode(0).getRpc().send(cluster.getNode(nodeIndex).getAddress(), new CopyRun(transactionId, RUN_ID, holders));
+        cluster.getNode(0)
+                .getRpc()
+                .send(cluster.getNode(nodeIndex).getAddress(), new CopyRun(transactionId, RUN_ID, holders));
         cluster.simulation.runFor(Duration.ofSeconds(10));
         cluster.simulation.getNetwork().setFrameFilter(_ -> true);
     }
 
     private ByteBuffer readRun(int nodeIndex) {
-        return cluster.callNode(nodeIndex, new ReadRun(transactionId, RUN_ID, 0)).bytes();
+        return cluster.callNode(nodeIndex, new ReadRun(transactionId, RUN_ID, 0))
+                .bytes();
     }
 }

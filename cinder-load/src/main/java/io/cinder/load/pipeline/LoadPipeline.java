@@ -336,7 +336,8 @@ public final class LoadPipeline {
                 taskNanos.addAndGet(context.scheduler().getNanoTime() - startNanos);
             }
         };
-        TaskQueue.Submission<ChunkWork.Result> submission = context.tasks().queueTask(selectWorkClass(), expressionKey, task);
+        TaskQueue.Submission<ChunkWork.Result> submission =
+                context.tasks().queueTask(selectWorkClass(), expressionKey, task);
         tasks.add(new Task(taskIndex, next, grantedBytes, work, submission));
         var _ = submission.overrun().thenRun(() -> {
             ticket.addSlowTasks(1);

@@ -202,7 +202,8 @@ public final class PartAssembler {
         if (!task.splits().isEmpty()) {
             disk.getMonitor().checkSpaceForFileLoads();
         }
-        return runCollector.collectRuns(task.transactionId(), runs, disk, isCancelled)
+        return runCollector
+                .collectRuns(task.transactionId(), runs, disk, isCancelled)
                 .thenCompose(collected -> {
                     Supplier<CompletableFuture<Void>> mergeStagedSegments = () -> writePart(
                             disk,

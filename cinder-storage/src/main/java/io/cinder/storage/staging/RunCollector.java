@@ -57,7 +57,8 @@ public final class RunCollector {
 
     private final Counter copiedBytes;
 
-    public RunCollector(NodeContext context, PeerClient peers, RunStore store, ReplicaStore replicas, PrometheusRegistry registry) {
+    public RunCollector(
+            NodeContext context, PeerClient peers, RunStore store, ReplicaStore replicas, PrometheusRegistry registry) {
         this.context = context;
         this.peers = peers;
         this.store = store;
@@ -149,7 +150,9 @@ public final class RunCollector {
                 Iterator<NodeIncarnation> holders, @Nullable CinderException otherFailure) {
             if (!holders.hasNext()) {
                 return CompletableFuture.failedFuture(
-                        otherFailure != null ? otherFailure : new SegmentsLostException(run.id().attemptId(), run.id()));
+                        otherFailure != null
+                                ? otherFailure
+                                : new SegmentsLostException(run.id().attemptId(), run.id()));
             }
             RunStore.RunWriter writer = store.resumeWriter(transactionId, run.id());
             boolean isResumed = writer.getNextOffset() > 0;

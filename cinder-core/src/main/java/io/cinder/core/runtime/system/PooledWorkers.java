@@ -39,9 +39,6 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     private static final long IDLE_TIMEOUT_SECONDS = 60;
 
-    /// A tenth of the normal scheduling weight. Less would delay safepoints, which wait for preempted threads.
-    private static final int BULK_NICE_INCREMENT = 10;
-
     /// The threads that a pool can have beside its own, per processor.
     private static final int MAX_DETACHED_TASKS_PER_PROCESSOR = 16;
 
@@ -240,7 +237,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
         int niceIncrement = switch (workClass) {
             case LOG_IO, LOAD, DISK_LOAD, VIEW -> 0;
             case QUERY, BACKGROUND, COPY, KEY_INDEX, BULK_IO -> ThreadPriority.QUERY_NICE_INCREMENT;
-            case BACKLOG, DISK_BACKLOG, BULK -> BULK_NICE_INCREMENT;
+            case BACKLOG, DISK_BACKLOG, BULK -> ThreadPriority.BULK_NICE_INCREMENT;
         };
         if (niceIncrement == 0) {
             return threads;

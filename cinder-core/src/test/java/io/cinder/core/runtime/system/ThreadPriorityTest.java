@@ -32,6 +32,21 @@ class ThreadPriorityTest {
         assertThat(readNiceValue()).isEqualTo(initialValue);
     }
 
+    @Test
+    void changesOnlyTheThreadsWithTheNamePrefix() throws Exception {
+        int initialValue = readNiceValue();
+        try (ExecutorService named = Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name("lowered-", 1).factory());
+                ExecutorService other = Executors.newSingleThreadExecutor()) {
+            named.submit(ThreadPriorityTest::readNiceValue).get();
+            other.submit(() -> ThreadPriority.increaseNiceValues("lowered", 3)).get();
+
+            assertThat(named.submit(ThreadPriorityTest::readNiceValue).get())
+                    .isEqualTo(Math.min(initialValue + 3, MAX_NICE_VALUE));
+            assertThat(other.submit(ThreadPriorityTest::readNiceValue).get()).isEqualTo(initialValue);
+        }
+    }
+
     private static int readNiceValue() throws IOException {
         String status = Files.readString(Path.of("/proc/thread-self/stat"));
         String fields = status.substring(status.lastIndexOf(')') + 2);
