@@ -7,13 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 
-/// Selects nodes round-robin, and skips those that failed recently. Thread-safe.
+/// Selects nodes round-robin, skips those that failed recently, and gives slow ones their [NodeShares]. Thread-safe.
 final class NodeSelector {
     /// A paused node costs a whole attempt timeout, so it is tried again about once per default timeout.
     private static final Duration EXCLUSION_PERIOD = Duration.ofSeconds(30);
 
     private final List<URI> nodeUrls;
     private final Map<URI, Long> failureNanoTimes = new HashMap<>();
+    private final NodeShares shares = new NodeShares();
     private int index;
 
     NodeSelector(List<URI> nodeUrls) {
@@ -21,15 +22,24 @@ final class NodeSelector {
         index = new Random().nextInt(nodeUrls.size());
     }
 
-    /// If all nodes failed recently, the search wraps around to the successor of the previous selection.
+    /// If it skips every node, it selects the next slow one, or else the successor of the previous selection.
     synchronized URI selectNode() {
-        for (int step = 0; step <= nodeUrls.size(); step++) {
-            index = (index + 1) % nodeUrls.size();
-            Long failureNanoTime = failureNanoTimes.get(nodeUrls.get(index));
+        int fallbackStep = 0;
+        for (int step = 1; step <= nodeUrls.size(); step++) {
+            URI nodeUrl = nodeUrls.get((index + step) % nodeUrls.size());
+            Long failureNanoTime = failureNanoTimes.get(nodeUrl);
             if (failureNanoTime == null || System.nanoTime() - failureNanoTime > EXCLUSION_PERIOD.toNanos()) {
-                break;
+                if (shares.drawAcceptance(nodeUrl)) {
+                    return advanceIndex(step);
+                }
+                fallbackStep = fallbackStep == 0 ? step : fallbackStep;
             }
         }
+        return advanceIndex(Math.max(1, fallbackStep));
+    }
+
+    private URI advanceIndex(int stepCount) {
+        index = (index + stepCount) % nodeUrls.size();
         return nodeUrls.get(index);
     }
 
@@ -37,7 +47,8 @@ final class NodeSelector {
         failureNanoTimes.put(nodeUrl, System.nanoTime());
     }
 
-    synchronized void recordSuccess(URI nodeUrl) {
+    synchronized void recordSuccess(URI nodeUrl, String slowNodesHeader) {
+        shares.recordResponse(slowNodesHeader);
         failureNanoTimes.remove(nodeUrl);
     }
 }

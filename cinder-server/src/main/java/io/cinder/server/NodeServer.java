@@ -1,5 +1,6 @@
 package io.cinder.server;
 
+import io.cinder.server.push.SlowNodeHeader;
 import io.cinder.core.batch.VectorSupport;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.system.ThreadPriority;
@@ -278,6 +279,7 @@ public final class NodeServer {
         var rejectedRows = new RejectedRowLog(node);
         process.callOnStop(rejectedRows::flushWrites);
         rejectedRows.registerRoutes(router);
+        router.setAuthenticationListener(new SlowNodeHeader(node)::addHeader);
         ConsoleRoutes.registerRoutes(router);
         process.createOnEventLoop(() -> new PushStatistics(node, process.registry))
                 .registerRoutes(router);

@@ -1,5 +1,6 @@
 package io.cinder.server;
 
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Futures;
 import io.cinder.load.Loader;
@@ -52,6 +53,7 @@ public record NodeServices(
         Futures.addCallback(termination, context.environment().scheduler(), onTermination, onTermination);
         return storage.start().thenApply(_ -> {
             NodeProber.start(context);
+            registerSlowdownGauges(context, registry);
             new ViewRepairRunner(loader, engine.getBackgroundScanner(), registry).registerHandlers();
             storage.getViewDeltaRecovery().setBaseRows(new ViewDeltaScanner(context, engine.getBackgroundScanner()));
             new ViewFlushRunner(loader, storage.getReplicaReader(), engine.getBackgroundScanner(), registry)
@@ -71,5 +73,20 @@ public record NodeServices(
             storage.addHeartbeatListener(routineLoads::recordHeartbeat);
             return new NodeServices(context, storage, loader, pushes, engine);
         });
+    }
+
+    private static void registerSlowdownGauges(NodeContext context, PrometheusRegistry registry) {
+        GaugeWithCallback.builder()
+                .name("cinder_task_delay_seconds")
+                .help("Mean time that recent tasks of loads have waited for a thread or a processor")
+                .callback(callback -> callback.call(
+                        context.environment().workers().getTaskDelay().toNanos() / 1e9))
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("cinder_node_slowdown")
+                .help("How many times as long a step takes here as on the median node; 1 unless work avoids this node")
+                .callback(callback -> callback.call(
+                        context.peerHealth().getSlowdown(context.incarnation().nodeId())))
+                .register(registry);
     }
 }

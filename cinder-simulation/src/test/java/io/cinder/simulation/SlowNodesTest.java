@@ -34,7 +34,7 @@ class SlowNodesTest {
         assertThat(listSlowdowns(nodes.getLast())).containsOnly(1.0);
 
         slowNode.getProcess().setMaxWorkerDelay(Duration.ofMillis(2));
-        runTasks(Duration.ofSeconds(12));
+        runTasks(Duration.ofSeconds(20));
 
         assertThat(listSlowdowns(slowNode)).containsOnly(1.0);
     }
@@ -44,7 +44,7 @@ class SlowNodesTest {
         nodes.getFirst().getProcess().setMaxWorkerDelay(SLOW_DELAY);
         runTasks(Duration.ofSeconds(3));
         nodes.getFirst().getProcess().setMaxWorkerDelay(Duration.ofMillis(2));
-        simulation.runFor(Duration.ofSeconds(20));
+        simulation.runFor(Duration.ofSeconds(40));
 
         assertThat(listSlowdowns(nodes.getFirst())).containsOnly(1.0);
     }

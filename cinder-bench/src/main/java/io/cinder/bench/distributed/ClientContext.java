@@ -1,5 +1,7 @@
 package io.cinder.bench.distributed;
 
+import org.jspecify.annotations.Nullable;
+import io.cinder.client.NodeShares;
 import io.cinder.bench.workload.SalesDatabase;
 import io.cinder.tools.support.RawResponse;
 import java.net.SocketTimeoutException;
@@ -10,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /// What the gateways, dashboards and producers of one client share. Thread-safe.
 ///
+/// @param shares null for a client that ignores which nodes are slow
 /// @param newestSnapshot the highest log index that a response has shown, below which no later query may read
 /// @param recentReceiptId a receipt of an acknowledged batch
 record ClientContext(
@@ -17,12 +20,13 @@ record ClientContext(
         RunLog log,
         RunEvent.Start start,
         Duration requestTimeout,
+        @Nullable NodeShares shares,
         AtomicLong newestSnapshot,
         AtomicLong recentReceiptId) {
     static final String CONNECTION_FAILED = "CONNECTION_FAILED";
 
-    ClientContext(SalesDatabase database, RunLog log, RunEvent.Start start, Duration requestTimeout) {
-        this(database, log, start, requestTimeout, new AtomicLong(), new AtomicLong());
+    ClientContext(SalesDatabase database, RunLog log, RunEvent.Start start, Duration requestTimeout, @Nullable NodeShares shares) {
+        this(database, log, start, requestTimeout, shares, new AtomicLong(), new AtomicLong());
     }
 
     LocalDate getDay() {
@@ -35,7 +39,17 @@ record ClientContext(
     }
 
     int drawNodeIndex() {
-        return ThreadLocalRandom.current().nextInt(database.getNodeCount());
+        int nodeIndex;
+        do {
+            nodeIndex = ThreadLocalRandom.current().nextInt(database.getNodeCount());
+        } while (shares != null && !shares.drawAcceptance(database.getNodeUrl(nodeIndex)));
+        return nodeIndex;
+    }
+
+    void recordResponse(RawResponse response) {
+        if (shares != null && response.hasSucceeded()) {
+            shares.recordResponse(response.slowNodes());
+        }
     }
 
     /// @param codePointer the JSON pointer of the code in a server's error

@@ -1,5 +1,6 @@
 package io.cinder.bench.distributed;
 
+import io.cinder.client.NodeShares;
 import static io.cinder.tools.support.UsageException.checkUsage;
 
 import io.cinder.bench.workload.BodyFormat;
@@ -110,6 +111,11 @@ public final class DriveCommand extends BaseCommand {
     Duration requestTimeout = Duration.ofSeconds(10);
 
     @Option(
+            names = "--ignore-slow-nodes",
+            description = "Send the same share of the requests to every node, as a plain HTTP client does.")
+    boolean ignoresSlowNodes;
+
+    @Option(
             names = "--file-url",
             paramLabel = "URL",
             description = "Where the nodes reach `bench serve-files`. Default: ${DEFAULT-VALUE}.")
@@ -157,7 +163,7 @@ public final class DriveCommand extends BaseCommand {
                     day.toEpochDay());
             log.appendEvent(start);
             try (var _ = new MetricsRecorder(config, coordinators, clientIndex, clientCount, log)) {
-                runPhases(new ClientContext(database, log, start, requestTimeout), shape);
+                runPhases(new ClientContext(database, log, start, requestTimeout, ignoresSlowNodes ? null : new NodeShares()), shape);
             } catch (RuntimeException failure) {
                 log.appendEvent(new RunEvent.Failure("Client %d failed: %s".formatted(clientIndex, failure)));
                 throw failure;

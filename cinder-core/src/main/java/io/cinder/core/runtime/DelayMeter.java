@@ -5,10 +5,10 @@ import java.time.Duration;
 /// The mean of recent delays, in which a sample's weight decays exponentially with its age. Thread-safe.
 public final class DelayMeter {
     /// A host's other tenants come and go within seconds, and a node runs tens of tasks in that time.
-    private static final double DECAY_NANOS = 3e9;
+    private static final double DECAY_NANOS = 5e9;
 
     /// The weight of an assumed sample of zero, toward which the mean falls while no samples arrive.
-    private static final double PRIOR_WEIGHT = 8;
+    private static final double PRIOR_WEIGHT = 3;
 
     /// The samples of a process that was paused would otherwise dominate for a minute.
     private static final long MAX_SAMPLE_NANOS = Duration.ofMillis(500).toNanos();

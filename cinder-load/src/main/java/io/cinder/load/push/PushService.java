@@ -10,7 +10,6 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.load.Loader;
 import io.cinder.load.admission.LoadMemory;
-import io.cinder.load.admission.SlowReceiverGuard;
 import io.cinder.load.pipeline.InputQueue;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.TableDescriptor;
@@ -43,7 +42,6 @@ public final class PushService {
     private final Scheduler scheduler;
     private final AttemptTracker attemptTracker;
     private final PushMetrics metrics;
-    private final SlowReceiverGuard slowReceiverGuard;
     private final LoadMemory.Account sessionBufferAccount;
 
     public PushService(Loader loader, PrometheusRegistry registry) {
@@ -52,7 +50,6 @@ public final class PushService {
         this.attemptTracker =
                 new AttemptTracker(loader.node(), loader.config().push().probeTimeout());
         this.metrics = new PushMetrics(registry);
-        this.slowReceiverGuard = new SlowReceiverGuard(loader.node());
         this.sessionBufferAccount =
                 loader.pipelines().getMemory().openAccount("the buffers of SQL transactions", _ -> {});
     }
@@ -65,35 +62,6 @@ public final class PushService {
     /// The result never fails: an error is one of its outcomes.
     public CompletableFuture<PushReport> startPush(PushRequest request, InputQueue body) {
         return runPush(request, () -> new OnePhasePush(loader, attemptTracker, request, body));
-    }
-
-    /// Like the other overload, for a client that could send its retry to another node: see [SlowReceiverGuard].
-    ///
-    /// @param onRefusal runs before the result reports that this node is too slow
-    public CompletableFuture<PushReport> startPush(
-            PushRequest request, InputQueue body, String clientAddress, Runnable onRefusal) {
-        long declaredBytes = body.getDeclaredBytes().orElse(0);
-        String databaseName = request.databaseName();
-        String label = request.label().text();
-        return Futures.callOnEventLoop(scheduler, () -> {
-            Optional<CinderException> refusal = slowReceiverGuard.findRefusal(
-                    databaseName, request.tableName(), label, clientAddress, declaredBytes);
-            if (refusal.isPresent()) {
-                recordRefusal(databaseName, request.tableName(), label, refusal.get());
-                onRefusal.run();
-                return CompletableFuture.completedFuture(PushReport.ofRefusal(refusal.get()));
-            }
-            return runOnEventLoop(request, new OnePhasePush(loader, attemptTracker, request, body))
-                    .thenApply(report -> {
-                        if (report.outcome() instanceof PushOutcome.Loaded) {
-                            Duration duration = report.timings()
-                                    .read()
-                                    .plus(report.timings().write());
-                            slowReceiverGuard.recordPush(databaseName, request.tableName(), declaredBytes, duration);
-                        }
-                        return report;
-                    });
-        });
     }
 
     /// Like [#startPush], but leaves its transaction prepared.
@@ -189,11 +157,6 @@ public final class PushService {
                                     "The table with tableId=%s was dropped, or has a name on which user '%s' lacks the LOAD privilege"
                                             .formatted(tableId, account.name())));
                 });
-    }
-
-    /// The result belongs to the event loop.
-    public SlowReceiverGuard getSlowReceiverGuard() {
-        return slowReceiverGuard;
     }
 
     public StreamLoadLabels getStreamLoadLabels() {

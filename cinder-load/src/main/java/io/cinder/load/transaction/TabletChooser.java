@@ -1,5 +1,7 @@
 package io.cinder.load.transaction;
 
+import java.util.function.ToDoubleFunction;
+import java.util.SplittableRandom;
 import com.google.common.hash.Hashing;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.PartitionId;
@@ -23,6 +25,8 @@ import java.util.function.Predicate;
 /// Loaders concentrate on a window of one tablet per node, so that merges are wide and few rows are unmerged, whatever
 /// the bucket count. They agree on it without messages, because it follows from the transaction ID. It moves through
 /// the last of the partition's [Stripes], so that tablets stay small enough to move between nodes.
+///
+/// A slow node is avoided by all but its share of the transactions.
 final class TabletChooser {
     /// About 10 GB of segments from pushes of 1 to 50 MB.
     private static final int TRANSACTIONS_PER_TABLET = 4096;
@@ -33,6 +37,8 @@ final class TabletChooser {
     private final Map<PartitionId, TabletDescriptor> chosenTablets = new HashMap<>();
     private final Set<Integer> chosenIndexes = new LinkedHashSet<>();
     private final Set<NodeId> chosenNodeIds = new HashSet<>();
+
+    private Predicate<NodeId> isAvoided;
 
     /// Decides where in the window the search starts.
     private long offsetSeed;
@@ -45,16 +51,22 @@ final class TabletChooser {
         }
     }
 
-    TabletChooser(TransactionId transactionId, int nodeCount, Predicate<NodeId> isHealthy) {
+    /// @param getShare see `SlowNodes.getShare`
+    TabletChooser(
+            TransactionId transactionId, int nodeCount, Predicate<NodeId> isHealthy, ToDoubleFunction<NodeId> getShare) {
+        double draw = new SplittableRandom(transactionId.value()).nextDouble();
+        this.isAvoided = nodeId -> getShare.applyAsDouble(nodeId) <= draw;
         this.transactionId = transactionId;
         this.offsetSeed = transactionId.value();
         this.nodeCount = nodeCount;
         this.isHealthy = isHealthy;
     }
 
-    /// Makes the same choices as the other transactions that name this partition, while its tablet is healthy.
+    /// Makes the same choices as the other transactions that name this partition, while its tablet is healthy, even if
+    /// a replica is slow.
     void followPartition(PartitionId partitionId) {
         offsetSeed = partitionId.value();
+        isAvoided = _ -> false;
     }
 
     /// Makes the choices for `partitions` in an order that needs few replica sets.
@@ -81,7 +93,7 @@ final class TabletChooser {
             Window window = findWindow(partition);
             int[] indexes = new int[window.size()];
             Arrays.setAll(indexes, window::getIndex);
-            int index = local.chooseIndex(partition.tablets(), indexes, versions, isHealthy);
+            int index = local.chooseIndex(partition.tablets(), indexes, versions, isHealthy.and(isAvoided.negate()));
             if (index >= 0) {
                 addChoice(partition, index);
             }
@@ -141,14 +153,16 @@ final class TabletChooser {
                 > tablet.replicaNodeIds().size() / 2;
     }
 
-    /// An unhealthy replica would need a repair, which outweighs the message and the fsync of each further node.
+    /// An unhealthy replica would need a repair, which outweighs slow ones. Each of those outweighs the messages and
+    /// fsyncs of further nodes.
     private int computeCost(TabletDescriptor tablet) {
+        int slowCost = tablet.replicaNodeIds().size() + 1;
         int cost = 0;
         for (NodeId nodeId : tablet.replicaNodeIds()) {
             if (!isHealthy.test(nodeId)) {
-                cost += tablet.replicaNodeIds().size() + 1;
-            } else if (!chosenNodeIds.isEmpty() && !chosenNodeIds.contains(nodeId)) {
-                cost++;
+                cost += slowCost * slowCost;
+            } else if (!chosenNodeIds.contains(nodeId)) {
+                cost += isAvoided.test(nodeId) ? slowCost : Math.min(1, chosenNodeIds.size());
             }
         }
         return cost;

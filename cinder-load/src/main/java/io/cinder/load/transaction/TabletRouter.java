@@ -1,5 +1,7 @@
 package io.cinder.load.transaction;
 
+import io.cinder.core.id.NodeId;
+import io.cinder.protocol.membership.SlowNodes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -67,10 +69,14 @@ final class TabletRouter {
         this.table = table;
         this.registration = registration;
 
+        SlowNodes slowNodes = context.node().peerHealth().getSlowNodes();
+        NodeId ownId = context.node().incarnation().nodeId();
         this.chooser = new TabletChooser(
                 transactionId,
                 context.node().metadata().getCachedNodes().size(),
-                context.node().peerHealth()::isHealthy);
+                context.node().peerHealth()::isHealthy,
+                // Storing a copy costs this node no more than sending one.
+                nodeId -> nodeId.equals(ownId) ? 1 : slowNodes.getShare(nodeId));
     }
 
     TableDescriptor getTable() {

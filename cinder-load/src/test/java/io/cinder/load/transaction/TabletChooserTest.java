@@ -41,7 +41,7 @@ class TabletChooserTest {
         var counter = new SmallWriteCounter();
         List<TabletDescriptor> choices = new ArrayList<>();
         for (int id = 0; id < 200; id++) {
-            var chooser = new TabletChooser(new TransactionId(id), CLUSTER_SIZE, _ -> true);
+            var chooser = new TabletChooser(new TransactionId(id), CLUSTER_SIZE, _ -> true, _ -> 1);
             if (counter.recordLoad(partition.id(), 100, CLUSTER_SIZE)) {
                 chooser.followPartition(partition.id());
             }
@@ -67,7 +67,7 @@ class TabletChooserTest {
         int snapshotCount = 0;
         for (int id = 0; id < loadCount; id++) {
             int loaderIndex = id % loaderCount;
-            var chooser = new TabletChooser(new TransactionId(id), CLUSTER_SIZE, _ -> true);
+            var chooser = new TabletChooser(new TransactionId(id), CLUSTER_SIZE, _ -> true, _ -> 1);
             chooser.preferLocalTablet(partition, snapshots[loaderIndex], loaders.get(loaderIndex));
             TabletDescriptor tablet = chooser.chooseTablet(partition);
             versions[(int) tablet.id().value()]++;
@@ -100,7 +100,7 @@ class TabletChooserTest {
 
     @Test
     void usesThreeNodesForThirtyPartitions() {
-        var chooser = new TabletChooser(new TransactionId(7), CLUSTER_SIZE, _ -> true);
+        var chooser = new TabletChooser(new TransactionId(7), CLUSTER_SIZE, _ -> true, _ -> 1);
 
         assertThat(IntStream.range(0, 30)
                         .mapToObj(index -> chooser.chooseTablet(createPartition(index)))
@@ -124,7 +124,7 @@ class TabletChooserTest {
         List<PartitionDescriptor> partitions = IntStream.range(0, 30)
                 .mapToObj(index -> createStripedPartition(index, 31 - index))
                 .toList();
-        var chooser = new TabletChooser(new TransactionId(7), 240, _ -> true);
+        var chooser = new TabletChooser(new TransactionId(7), 240, _ -> true, _ -> 1);
 
         chooser.chooseTablets(partitions.getFirst(), partitions);
 
@@ -138,6 +138,37 @@ class TabletChooserTest {
     }
 
     @Test
+    void givesSlowNodeItsShareOfTheTransactions() {
+        var slowId = new NodeId(5);
+        var local = new LocalTablets(new NodeId(4));
+        int slowCount = 0;
+        for (int id = 0; id < 4_000; id++) {
+            var chooser = new TabletChooser(
+                    new TransactionId(id), CLUSTER_SIZE, _ -> true, nodeId -> nodeId.equals(slowId) ? 0.1 : 1);
+            chooser.preferLocalTablet(partition, new long[0], local);
+            slowCount += chooser.chooseTablet(partition).replicaNodeIds().contains(slowId) ? 1 : 0;
+        }
+
+        // An eighth of the tablets has a replica on that node.
+        assertThat(slowCount).isBetween(30, 100);
+    }
+
+    @Test
+    void prefersSlowNodesToAnUnhealthyOne() {
+        PartitionDescriptor striped = createStripedPartition(0, 1);
+        TabletDescriptor slow = striped.tablets().get(1);
+        for (int id = 0; id < 20; id++) {
+            var chooser = new TabletChooser(
+                    new TransactionId(id),
+                    2,
+                    nodeId -> !nodeId.equals(new NodeId(0)),
+                    nodeId -> slow.replicaNodeIds().contains(nodeId) ? 0.01 : 1);
+
+            assertThat(chooser.chooseTablet(striped)).isEqualTo(slow);
+        }
+    }
+
+    @Test
     void leavesItsWindowIfNoTabletThereHasAHealthyMajority() {
         PartitionDescriptor striped = createStripedPartition(0, 1);
         TabletDescriptor available = striped.tablets().get(20);
@@ -145,14 +176,14 @@ class TabletChooserTest {
         assertThat(new TabletChooser(
                                 new TransactionId(1),
                                 5,
-                                available.replicaNodeIds().subList(0, 2)::contains)
+                                available.replicaNodeIds().subList(0, 2)::contains, _ -> 1)
                         .chooseTablet(striped))
                 .isEqualTo(available);
     }
 
     private static List<TabletDescriptor> chooseTabletsOverTime(PartitionDescriptor striped) {
         return LongStream.range(0, 30_000)
-                .mapToObj(id -> new TabletChooser(new TransactionId(600 * id), 240, _ -> true).chooseTablet(striped))
+                .mapToObj(id -> new TabletChooser(new TransactionId(600 * id), 240, _ -> true, _ -> 1).chooseTablet(striped))
                 .distinct()
                 .toList();
     }
@@ -176,7 +207,7 @@ class TabletChooserTest {
     private Multiset<TabletDescriptor> chooseTablets(LongStream transactionIds, Predicate<NodeId> isHealthy) {
         return HashMultiset.create(transactionIds
                 .mapToObj(
-                        id -> new TabletChooser(new TransactionId(id), CLUSTER_SIZE, isHealthy).chooseTablet(partition))
+                        id -> new TabletChooser(new TransactionId(id), CLUSTER_SIZE, isHealthy, _ -> 1).chooseTablet(partition))
                 .toList());
     }
 

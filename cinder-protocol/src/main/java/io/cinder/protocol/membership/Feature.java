@@ -62,7 +62,7 @@ public enum Feature {
     /// Scans whose fragments have a `PlanNode.Exchange` or a `PlanNode.SelectPartition`.
     PARTITIONED_AGGREGATES(FeatureLevel.LEVEL_4, "An aggregate on several nodes"),
 
-    /// Connections of the traffic class `QUERY`, and the messages `ScanRequest.GetBacklog` and `GetPushSpeed`.
+    /// Connections of the traffic class `QUERY`, and the message `ScanRequest.GetBacklog`.
     QUERY_ADMISSION(FeatureLevel.LEVEL_4, "Query admission"),
 
     /// A repository's `drops/`, and `dropCount` in backup jobs, their tasks and their files.

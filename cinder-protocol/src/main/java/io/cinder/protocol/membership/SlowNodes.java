@@ -39,4 +39,11 @@ public record SlowNodes(Map<NodeId, Integer> percentByNode) {
     public double getSlowdown(NodeId nodeId) {
         return percentByNode.getOrDefault(nodeId, 100) / 100.0;
     }
+
+    /// Returns the fraction of its usual work that the node should get: one factor of the slowdown evens out the work
+    /// in progress, and the other drains its queues. It is never 0, so a node that has recovered shows that.
+    public double getShare(NodeId nodeId) {
+        double slowdown = getSlowdown(nodeId);
+        return 1 / (slowdown * slowdown);
+    }
 }

@@ -65,6 +65,10 @@ public final class PeerHealth {
         slowNodes = current;
     }
 
+    public SlowNodes getSlowNodes() {
+        return slowNodes;
+    }
+
     /// Returns [SlowNodes#getSlowdown] as of the last heartbeat, for this node too.
     public double getSlowdown(NodeId nodeId) {
         return slowNodes.getSlowdown(nodeId);

@@ -1,5 +1,10 @@
 package io.cinder.query.routing;
 
+import java.util.SplittableRandom;
+import java.util.Collections;
+import java.util.Arrays;
+import java.util.ArrayList;
+import io.cinder.protocol.membership.SlowNodes;
 import com.google.common.primitives.Doubles;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.node.SlowNodePolicy;
@@ -17,7 +22,8 @@ import java.util.Objects;
 /// that third cached, and has compiled code when it takes over from another.
 ///
 /// Among hundreds of nodes, each asks a replica only every few seconds. A suspicion has expired by then, but a slow
-/// machine stays slow for minutes, so delays are remembered longer.
+/// machine stays slow for minutes, so delays are remembered longer. [SlowNodes] warns before the first request, but only
+/// of nodes that take part in loads.
 final class NodeDelays {
     /// An estimate shrinks by the factor e in this time, so an avoided node is tried again.
     private static final double DECAY_NANOS = (double) SlowNodePolicy.WARM_UP_DURATION.toNanos();
@@ -42,18 +48,22 @@ final class NodeDelays {
     }
 
     /// Returns the first of `nodeIds`, in the order of the keys of `scan`, that is not much slower than the fastest.
-    NodeId chooseNode(List<NodeId> nodeIds, PlanNode.TabletScan scan, long nowNanos) {
-        int firstIndex = Math.floorMod(hashKeys(scan), nodeIds.size());
+    /// A slow node keeps only its share of the keys.
+    NodeId chooseNode(List<NodeId> allNodeIds, PlanNode.TabletScan scan, SlowNodes slowNodes, long nowNanos) {
+        int keyHash = hashKeys(scan);
+        List<NodeId> nodeIds = new ArrayList<>(allNodeIds);
+        Collections.rotate(nodeIds, -keyHash);
+        double minShare = new SplittableRandom(keyHash).nextDouble()
+                * nodeIds.stream().mapToDouble(slowNodes::getShare).max().orElseThrow();
+        nodeIds.removeIf(nodeId -> slowNodes.getShare(nodeId) < minShare);
         double[] delays = new double[nodeIds.size()];
-        for (int index = 0; index < delays.length; index++) {
-            delays[index] = getDelayNanos(nodeIds.get((firstIndex + index) % delays.length), nowNanos);
-        }
+        Arrays.setAll(delays, index -> getDelayNanos(nodeIds.get(index), nowNanos));
         double maxNanos = Doubles.min(delays) + TOLERATED_EXCESS_NANOS;
         int index = 0;
         while (delays[index] > maxNanos) {
             index++;
         }
-        return nodeIds.get((firstIndex + index) % delays.length);
+        return nodeIds.get(index);
     }
 
     /// Hashes the constants of the equalities, and so is the same for all periods of one store.

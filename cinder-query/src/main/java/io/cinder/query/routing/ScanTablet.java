@@ -1,5 +1,6 @@
 package io.cinder.query.routing;
 
+import java.util.function.ToDoubleFunction;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -65,6 +66,7 @@ final class ScanTablet {
             Function<NodeId, Readiness> getReadiness,
             ToLongFunction<NodeId> getBacklogNanos,
             long toleratedNanos,
+            ToDoubleFunction<NodeId> getSlowdown,
             Multiset<NodeId> busyNodeIds) {
         if (failedNodeIds.isEmpty()
                 && pendingAttempts.isEmpty()
@@ -79,6 +81,7 @@ final class ScanTablet {
                         .thenComparingLong(nodeId -> nodeId.equals(preferredNodeId)
                                 ? getBacklogNanos.applyAsLong(nodeId) - toleratedNanos
                                 : getBacklogNanos.applyAsLong(nodeId))
+                        .thenComparingDouble(getSlowdown)
                         .thenComparingInt(busyNodeIds::count));
     }
 
@@ -108,9 +111,13 @@ final class ScanTablet {
         unavailableNodeIds.add(nodeId);
     }
 
+    boolean isView() {
+        return target.viewSnapshot() != null;
+    }
+
     /// Returns whether this is a view's tablet, and each replica is unavailable, or unhealthy and yet to answer.
     boolean isUnavailableView(Function<NodeId, Readiness> getReadiness) {
-        return target.viewSnapshot() != null
+        return isView()
                 && target.nodeIds().stream()
                         .allMatch(nodeId -> unavailableNodeIds.contains(nodeId)
                                 || (hasAttemptOn(nodeId) && getReadiness.apply(nodeId) == Readiness.UNHEALTHY));

@@ -233,7 +233,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             discardTimer = channel.eventLoop()
                     .schedule(
                             this::closeChannel,
-                            requireNonNull(current).discardTimeout.toMillis(),
+                            HttpLimits.DISCARD_TIMEOUT.toMillis(),
                             TimeUnit.MILLISECONDS);
         }
         lastWrite.addListener(_ -> deliverMessages());

@@ -50,7 +50,6 @@ public final class HttpExchange {
 
     final HttpRequest request;
     final QueryStringDecoder target;
-    volatile Duration discardTimeout = HttpLimits.DISCARD_TIMEOUT;
     private final HttpConnection connection;
     private final long arrivalNanos;
     private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
@@ -229,12 +228,6 @@ public final class HttpExchange {
 
     public boolean hasResponseStarted() {
         return responseStarted.get();
-    }
-
-    /// Makes the connection close soon after an early response, so that a client that reads only after its upload
-    /// need not finish that. Such a client sees a connection error.
-    public void abandonBody() {
-        discardTimeout = HttpLimits.ABANDONED_DISCARD_TIMEOUT;
     }
 
     /// Closes the connection, which tells the client that a partly sent response is incomplete.

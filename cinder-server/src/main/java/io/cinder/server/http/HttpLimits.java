@@ -24,8 +24,6 @@ final class HttpLimits {
     /// How long the rest of a body is discarded after an early response. Many clients read only after the upload.
     static final Duration DISCARD_TIMEOUT = Duration.ofMinutes(2);
 
-    /// The same for a body that would take too long. It lets the response arrive first.
-    static final Duration ABANDONED_DISCARD_TIMEOUT = Duration.ofMillis(100);
     /// How long a client may leave a streamed response unread while its query holds memory.
     static final Duration WRITE_TIMEOUT = Duration.ofMinutes(1);
 

@@ -1,5 +1,6 @@
 package io.cinder.server.http;
 
+import java.util.function.Consumer;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
@@ -10,6 +11,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /// The routes of a server; the first match wins. Thread-safe.
 public final class Router {
     private final List<Route> routes = new CopyOnWriteArrayList<>();
+
+    private volatile Consumer<HttpExchange> authenticationListener = _ -> {};
 
     record Match(Route route, Map<String, String> pathParameters) {}
 
@@ -27,6 +30,15 @@ public final class Router {
     /// [HttpExchange#readBody]. The handler limits the size and the duration of the upload.
     public Route addStreamingRoute(HttpMethod method, String pattern, RequestHandler handler) {
         return register(new Route(method, pattern, Route.Kind.STREAMING, handler));
+    }
+
+    /// `listener` can add response headers. It runs on the I/O thread, before the handler of each authenticated request.
+    public void setAuthenticationListener(Consumer<HttpExchange> listener) {
+        authenticationListener = listener;
+    }
+
+    void notifyAuthentication(HttpExchange exchange) {
+        authenticationListener.accept(exchange);
     }
 
     private Route register(Route route) {

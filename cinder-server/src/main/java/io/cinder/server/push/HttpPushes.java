@@ -88,27 +88,15 @@ public final class HttpPushes {
 
     /// Loads the body of `exchange` into a new transaction, and then gives `responder` the outcome and the fields of
     /// the response.
-    ///
-    /// @param isRedirectable whether a slow node may refuse the push and stop reading it
     void startPush(
             HttpExchange exchange,
             PushRequest request,
             boolean isTwoPhase,
-            boolean isRedirectable,
             BiConsumer<PushOutcome, Map<String, Object>> responder) {
         loadBody(
                 exchange,
                 request,
-                isTwoPhase,
-                body -> {
-                    if (isTwoPhase) {
-                        return prepareRows(exchange, request, body);
-                    }
-                    return isRedirectable
-                            ? pushes.startPush(request, body, exchange.getClientAddress(), exchange::abandonBody)
-                            : pushes.startPush(request, body);
-                },
-                responder);
+isTwoPhase, body -> isTwoPhase ? prepareRows(exchange, request, body) : pushes.startPush(request, body), responder);
     }
 
     /// Like [#startPush], into an open two-phase transaction.

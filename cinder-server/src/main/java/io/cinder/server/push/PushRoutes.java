@@ -78,11 +78,7 @@ public final class PushRoutes {
                         exchange, pushes.authorizeRequest(exchange, databaseName, tableName, label.text(), dialect)))
                 .thenAccept(request -> {
                     Label label = request.label();
-                    // A retry is recognized by its label. Connectors read a refusal only if they wait with their body.
-                    boolean isRedirectable = dialect == InputDialect.NATIVE
-                            || (statedLabel.isPresent()
-                                    && exchange.findHeader("expect").isPresent());
-                    pushes.startPush(exchange, request, isTwoPhase(exchange), isRedirectable, (outcome, fields) -> {
+                    pushes.startPush(exchange, request, isTwoPhase(exchange), (outcome, fields) -> {
                         if (!statedLabel.orElse(label).equals(label)) {
                             PushResponses.describeRetry(label, outcome, fields);
                         }

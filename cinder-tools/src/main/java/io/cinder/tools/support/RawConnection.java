@@ -1,5 +1,7 @@
 package io.cinder.tools.support;
 
+import java.util.Optional;
+import io.cinder.client.NodeShares;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
@@ -31,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 /// thread may close it.
 final class RawConnection implements AutoCloseable {
     private static final Pattern STATUS_LINE = Pattern.compile("HTTP/1\\.[01] (\\d{3}).*");
-    private static final String CONTENT_LENGTH = "content-length:";
     private static final int HEXADECIMAL = 16;
 
     private final URI url;
@@ -107,7 +108,7 @@ final class RawConnection implements AutoCloseable {
         if (headers.contains("connection:close")) {
             close();
         }
-        return new RawResponse(Integer.parseInt(statusLine.group(1)), new String(body, UTF_8), System.nanoTime());
+        return new RawResponse(Integer.parseInt(statusLine.group(1)), new String(body, UTF_8), System.nanoTime(), findHeader(headers, NodeShares.HEADER).orElse(""));
     }
 
     boolean isOpen() {
@@ -182,11 +183,15 @@ final class RawConnection implements AutoCloseable {
     }
 
     private static int getContentLength(List<String> headers) {
+        return findHeader(headers, "content-length").map(Integer::parseInt).orElse(0);
+    }
+
+    private static Optional<String> findHeader(List<String> headers, String name) {
+        String prefix = name + ":";
         return headers.stream()
-                .filter(header -> header.startsWith(CONTENT_LENGTH))
-                .mapToInt(header -> Integer.parseInt(header.substring(CONTENT_LENGTH.length())))
-                .findFirst()
-                .orElse(0);
+                .filter(header -> header.startsWith(prefix))
+                .map(header -> header.substring(prefix.length()))
+                .findFirst();
     }
 
     private static ByteBuffer encodeText(String text) {

@@ -9,8 +9,13 @@ import java.io.UncheckedIOException;
 ///
 /// @param status the HTTP status, or [#NO_STATUS] after a timeout or a connection failure, which `body` describes
 /// @param endNanos the `System.nanoTime` at which the request ended
-public record RawResponse(int status, String body, long endNanos) {
+/// @param slowNodes the value of the header `cinder-slow-nodes`, or an empty string
+public record RawResponse(int status, String body, long endNanos, String slowNodes) {
     public static final int NO_STATUS = 0;
+
+    public RawResponse(int status, String body, long endNanos) {
+        this(status, body, endNanos, "");
+    }
 
     static RawResponse ofFailure(IOException failure) {
         return new RawResponse(NO_STATUS, failure.toString(), System.nanoTime());
