@@ -176,7 +176,8 @@ public final class CinderClient implements AutoCloseable {
         try {
             HttpResponse<byte[]> response =
                     receiveResponse(request.uri(nodeUrl.resolve(path)).build(), timer);
-            nodes.recordSuccess(nodeUrl, response.headers().firstValue(NodeShares.HEADER).orElse(""));
+            nodes.recordSuccess(
+                    nodeUrl, response.headers().firstValue(NodeShares.HEADER).orElse(""));
             return response;
         } catch (ConnectException | HttpConnectTimeoutException failure) {
             nodes.recordFailure(nodeUrl);

@@ -1,6 +1,5 @@
 package io.cinder.server;
 
-import io.cinder.server.push.SlowNodeHeader;
 import io.cinder.core.batch.VectorSupport;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.system.ThreadPriority;
@@ -45,6 +44,7 @@ import io.cinder.server.push.DiscoveryRoutes;
 import io.cinder.server.push.DorisTransactionRoutes;
 import io.cinder.server.push.HttpPushes;
 import io.cinder.server.push.PushRoutes;
+import io.cinder.server.push.SlowNodeHeader;
 import io.cinder.server.push.StarRocksTransactionRoutes;
 import io.cinder.server.push.TransactionGateway;
 import io.cinder.server.routine.RoutineLoadExecutor;

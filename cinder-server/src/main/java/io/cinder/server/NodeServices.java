@@ -1,6 +1,5 @@
 package io.cinder.server;
 
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Futures;
 import io.cinder.load.Loader;
@@ -22,6 +21,7 @@ import io.cinder.server.view.ViewFlushRunner;
 import io.cinder.server.view.ViewRepairRunner;
 import io.cinder.storage.StorageService;
 import io.cinder.storage.store.StorageDevice;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

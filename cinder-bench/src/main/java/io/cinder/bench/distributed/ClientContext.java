@@ -1,14 +1,14 @@
 package io.cinder.bench.distributed;
 
-import org.jspecify.annotations.Nullable;
-import io.cinder.client.NodeShares;
 import io.cinder.bench.workload.SalesDatabase;
+import io.cinder.client.NodeShares;
 import io.cinder.tools.support.RawResponse;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /// What the gateways, dashboards and producers of one client share. Thread-safe.
 ///
@@ -25,7 +25,12 @@ record ClientContext(
         AtomicLong recentReceiptId) {
     static final String CONNECTION_FAILED = "CONNECTION_FAILED";
 
-    ClientContext(SalesDatabase database, RunLog log, RunEvent.Start start, Duration requestTimeout, @Nullable NodeShares shares) {
+    ClientContext(
+            SalesDatabase database,
+            RunLog log,
+            RunEvent.Start start,
+            Duration requestTimeout,
+            @Nullable NodeShares shares) {
         this(database, log, start, requestTimeout, shares, new AtomicLong(), new AtomicLong());
     }
 

@@ -1,12 +1,12 @@
 package io.cinder.bench.distributed;
 
-import io.cinder.client.NodeShares;
 import static io.cinder.tools.support.UsageException.checkUsage;
 
 import io.cinder.bench.workload.BodyFormat;
 import io.cinder.bench.workload.SalesDatabase;
 import io.cinder.bench.workload.SalesTable;
 import io.cinder.client.ClientConfig;
+import io.cinder.client.NodeShares;
 import io.cinder.tools.cluster.ConnectionOptions;
 import io.cinder.tools.cluster.LocalProcess;
 import io.cinder.tools.support.BaseCommand;
@@ -163,7 +163,10 @@ public final class DriveCommand extends BaseCommand {
                     day.toEpochDay());
             log.appendEvent(start);
             try (var _ = new MetricsRecorder(config, coordinators, clientIndex, clientCount, log)) {
-                runPhases(new ClientContext(database, log, start, requestTimeout, ignoresSlowNodes ? null : new NodeShares()), shape);
+                runPhases(
+                        new ClientContext(
+                                database, log, start, requestTimeout, ignoresSlowNodes ? null : new NodeShares()),
+                        shape);
             } catch (RuntimeException failure) {
                 log.appendEvent(new RunEvent.Failure("Client %d failed: %s".formatted(clientIndex, failure)));
                 throw failure;

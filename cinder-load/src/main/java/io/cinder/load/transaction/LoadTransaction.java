@@ -13,6 +13,7 @@ import io.cinder.load.pipeline.SourceVersions;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.AddTargets;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CommitTransaction.Acknowledgement;
@@ -56,6 +57,10 @@ public final class LoadTransaction {
     private final ViewDeltaSender viewDeltas;
     private final SequencedMap<TableId, TabletRouter> routers = new LinkedHashMap<>();
     private final Set<PrepareRound> runningRounds = new LinkedHashSet<>();
+
+    /// Completes when the segments of all writes so far are numbered and sent, and never if one fails before.
+    private CompletableFuture<?> earlierStarts = CompletableFuture.allOf();
+
     private CompletableFuture<?> earlierWrites = CompletableFuture.allOf();
     private long writtenBytes;
     private @Nullable List<Acknowledgement> acknowledgements;
@@ -117,8 +122,13 @@ public final class LoadTransaction {
     ///
     /// @param batches at most one per table
     public CompletableFuture<?> writeTables(List<TableSegments> batches) {
-        CompletableFuture<?> write =
-                createPartitions(batches).thenCompose(_ -> runRound(batches, /* confirmsParts= */ false));
+        var start = new CompletableFuture<Empty>();
+        CompletableFuture<?> write = createPartitions(batches).thenCompose(_ -> {
+            CompletableFuture<List<Acknowledgement>> round = runRound(batches, /* confirmsParts= */ false);
+            start.complete(Empty.INSTANCE);
+            return round;
+        });
+        earlierStarts = CompletableFuture.allOf(earlierStarts, start);
         earlierWrites = CompletableFuture.allOf(earlierWrites, write);
         return write;
     }
@@ -132,9 +142,11 @@ public final class LoadTransaction {
     ///
     /// @param lastBatches at most one per table
     public CompletableFuture<?> prepareTables(List<TableSegments> lastBatches) {
-        return CompletableFuture.allOf(earlierWrites, createPartitions(lastBatches))
-                .thenCompose(_ -> runRound(lastBatches, /* confirmsParts= */ true))
-                .thenAccept(result -> acknowledgements = result);
+        // The request follows the earlier ones without waiting for their answers: a replica confirms after all.
+        CompletableFuture<List<Acknowledgement>> lastRound = CompletableFuture.allOf(
+                        earlierStarts, createPartitions(lastBatches))
+                .thenCompose(_ -> runRound(lastBatches, /* confirmsParts= */ true));
+        return earlierWrites.thenCompose(_ -> lastRound).thenAccept(result -> acknowledgements = result);
     }
 
     /// States what the prepared rows of the first table derive from. It returns false if some went to other tablets.

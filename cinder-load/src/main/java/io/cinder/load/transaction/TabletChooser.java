@@ -1,7 +1,5 @@
 package io.cinder.load.transaction;
 
-import java.util.function.ToDoubleFunction;
-import java.util.SplittableRandom;
 import com.google.common.hash.Hashing;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.PartitionId;
@@ -17,7 +15,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 
 /// Chooses the one shared tablet of each partition that takes all of a transaction's rows there. It belongs to the
 /// event loop.
@@ -53,7 +53,10 @@ final class TabletChooser {
 
     /// @param getShare see `SlowNodes.getShare`
     TabletChooser(
-            TransactionId transactionId, int nodeCount, Predicate<NodeId> isHealthy, ToDoubleFunction<NodeId> getShare) {
+            TransactionId transactionId,
+            int nodeCount,
+            Predicate<NodeId> isHealthy,
+            ToDoubleFunction<NodeId> getShare) {
         double draw = new SplittableRandom(transactionId.value()).nextDouble();
         this.isAvoided = nodeId -> getShare.applyAsDouble(nodeId) <= draw;
         this.transactionId = transactionId;

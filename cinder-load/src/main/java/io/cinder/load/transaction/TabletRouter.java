@@ -1,19 +1,19 @@
 package io.cinder.load.transaction;
 
-import io.cinder.core.id.NodeId;
-import io.cinder.protocol.membership.SlowNodes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.load.pipeline.SourceVersions;
 import io.cinder.protocol.membership.Feature;
+import io.cinder.protocol.membership.SlowNodes;
 import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.TableDescriptor;

@@ -46,6 +46,23 @@ class PushServiceTest extends PushTestBase {
     }
 
     @Test
+    void sendsLastSegmentsWhileEarlierOnesAreBeingSynced() {
+        var sync = new CompletableFuture<Empty>();
+        replicas.forEach(replica -> replica.sync = sync);
+        CompletableFuture<PushReport> push = startPush(3, "label", LARGE_BODY);
+        simulation.runFor(Duration.ofMillis(500));
+
+        List<Prepare> requests = replicas.getFirst().requests;
+        assertThat(requests).hasSizeGreaterThan(1);
+        assertThat(requests.getLast().confirmations()).isNotEmpty();
+        assertThat(coordinator.commits).isEmpty();
+
+        sync.complete(Empty.INSTANCE);
+        assertThat(awaitOutcome(push)).isEqualTo("LOADED");
+        assertCommittedOnMajority("label", LARGE_ROW_COUNT);
+    }
+
+    @Test
     void commitsEveryRowOnMajorityWhenFramesAreLostAndDuplicated() {
         replicas.get(2).sync = new CompletableFuture<>();
         simulation.getNetwork().setLossProbability(0.1);

@@ -176,14 +176,16 @@ class TabletChooserTest {
         assertThat(new TabletChooser(
                                 new TransactionId(1),
                                 5,
-                                available.replicaNodeIds().subList(0, 2)::contains, _ -> 1)
+                                available.replicaNodeIds().subList(0, 2)::contains,
+                                _ -> 1)
                         .chooseTablet(striped))
                 .isEqualTo(available);
     }
 
     private static List<TabletDescriptor> chooseTabletsOverTime(PartitionDescriptor striped) {
         return LongStream.range(0, 30_000)
-                .mapToObj(id -> new TabletChooser(new TransactionId(600 * id), 240, _ -> true, _ -> 1).chooseTablet(striped))
+                .mapToObj(id ->
+                        new TabletChooser(new TransactionId(600 * id), 240, _ -> true, _ -> 1).chooseTablet(striped))
                 .distinct()
                 .toList();
     }
@@ -206,8 +208,8 @@ class TabletChooserTest {
 
     private Multiset<TabletDescriptor> chooseTablets(LongStream transactionIds, Predicate<NodeId> isHealthy) {
         return HashMultiset.create(transactionIds
-                .mapToObj(
-                        id -> new TabletChooser(new TransactionId(id), CLUSTER_SIZE, isHealthy, _ -> 1).chooseTablet(partition))
+                .mapToObj(id -> new TabletChooser(new TransactionId(id), CLUSTER_SIZE, isHealthy, _ -> 1)
+                        .chooseTablet(partition))
                 .toList());
     }
 

@@ -1,19 +1,19 @@
 package io.cinder.query.routing;
 
-import java.util.SplittableRandom;
-import java.util.Collections;
-import java.util.Arrays;
-import java.util.ArrayList;
-import io.cinder.protocol.membership.SlowNodes;
 import com.google.common.primitives.Doubles;
 import io.cinder.core.id.NodeId;
+import io.cinder.protocol.membership.SlowNodes;
 import io.cinder.protocol.node.SlowNodePolicy;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.expression.Expression;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 
 /// Chooses the replica of a short scan of one tablet, by its keys and by how long the nodes have lately taken. Event
 /// loop.
@@ -22,7 +22,8 @@ import java.util.Objects;
 /// that third cached, and has compiled code when it takes over from another.
 ///
 /// Among hundreds of nodes, each asks a replica only every few seconds. A suspicion has expired by then, but a slow
-/// machine stays slow for minutes, so delays are remembered longer. [SlowNodes] warns before the first request, but only
+/// machine stays slow for minutes, so delays are remembered longer. [SlowNodes] warns before the first request, but
+/// only
 /// of nodes that take part in loads.
 final class NodeDelays {
     /// An estimate shrinks by the factor e in this time, so an avoided node is tried again.

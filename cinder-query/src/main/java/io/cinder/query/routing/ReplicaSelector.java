@@ -116,7 +116,11 @@ final class ReplicaSelector {
             tablets = List.of(new ScanTablet(
                     targets.getFirst(),
                     router.getDelays()
-                            .chooseNode(nodeIds, PlanNode.Gather.findScan(fragment), router.getPeerHealth().getSlowNodes(), scheduler.getNanoTime())));
+                            .chooseNode(
+                                    nodeIds,
+                                    PlanNode.Gather.findScan(fragment),
+                                    router.getPeerHealth().getSlowNodes(),
+                                    scheduler.getNanoTime())));
         } else {
             nodeCount = (int) targets.stream()
                     .flatMap(target -> target.nodeIds().stream())
@@ -333,7 +337,8 @@ final class ReplicaSelector {
         // A node that is full of scans still serves loads, which share the suspicion.
         // One that has no buffer of a view is not slow either.
         if (error.getCode() != ErrorCode.OVERLOADED
-                && !(error.getCode() == ErrorCode.VERSION_NOT_AVAILABLE && attempt.tablets.getFirst().isView())) {
+                && !(error.getCode() == ErrorCode.VERSION_NOT_AVAILABLE
+                        && attempt.tablets.getFirst().isView())) {
             router.suspectNode(attempt.scan.getNodeId());
         }
         boolean hasUntriedReplicas = attempt.tablets.stream().allMatch(ScanTablet::hasUntriedReplica);
@@ -370,7 +375,12 @@ final class ReplicaSelector {
         Map<NodeId, List<ScanTablet>> assignments = new TreeMap<>();
         for (ScanTablet tablet : requestedTablets) {
             long toleratedNanos = environment.random().nextLong(delayNanos, MAX_TOLERATED_DELAY_COUNT * delayNanos);
-            tablet.chooseNode(router::getReadiness, this::getBacklogNanos, toleratedNanos, router.getPeerHealth()::getSlowdown, busyNodeIds)
+            tablet.chooseNode(
+                            router::getReadiness,
+                            this::getBacklogNanos,
+                            toleratedNanos,
+                            router.getPeerHealth()::getSlowdown,
+                            busyNodeIds)
                     .ifPresent(nodeId -> {
                         busyNodeIds.add(nodeId);
                         assignments

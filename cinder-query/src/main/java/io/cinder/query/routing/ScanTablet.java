@@ -1,6 +1,5 @@
 package io.cinder.query.routing;
 
-import java.util.function.ToDoubleFunction;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
 /// The attempts of one tablet in a [DistributedScan], which decide its next replica. Event loop.

@@ -1,12 +1,12 @@
 package io.cinder.query.routing;
 
-import io.cinder.core.schema.DataType;
-import io.cinder.sql.expression.Expression;
-import io.cinder.query.plan.PlanNode;
-import io.cinder.protocol.membership.SlowNodes;
-import io.cinder.core.id.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.core.id.NodeId;
+import io.cinder.core.schema.DataType;
+import io.cinder.protocol.membership.SlowNodes;
+import io.cinder.query.plan.PlanNode;
+import io.cinder.sql.expression.Expression;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;

@@ -231,10 +231,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         bodyListener = null;
         if (!bodyEnded) {
             discardTimer = channel.eventLoop()
-                    .schedule(
-                            this::closeChannel,
-                            HttpLimits.DISCARD_TIMEOUT.toMillis(),
-                            TimeUnit.MILLISECONDS);
+                    .schedule(this::closeChannel, HttpLimits.DISCARD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         }
         lastWrite.addListener(_ -> deliverMessages());
         deliverMessages();

@@ -63,7 +63,7 @@ final class RequestDispatcher {
                         return;
                     }
                     exchange.setAccount(account);
-router.notifyAuthentication(exchange);
+                    router.notifyAuthentication(exchange);
                     if (route.kind == Route.Kind.STREAMING) {
                         runHandler(route, route.handler, exchange);
                     } else {

@@ -1,12 +1,12 @@
 package io.cinder.server.http;
 
-import java.util.function.Consumer;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 
 /// The routes of a server; the first match wins. Thread-safe.
 public final class Router {
@@ -32,7 +32,8 @@ public final class Router {
         return register(new Route(method, pattern, Route.Kind.STREAMING, handler));
     }
 
-    /// `listener` can add response headers. It runs on the I/O thread, before the handler of each authenticated request.
+    /// `listener` can add response headers. It runs on the I/O thread, before the handler of each authenticated
+    /// request.
     public void setAuthenticationListener(Consumer<HttpExchange> listener) {
         authenticationListener = listener;
     }

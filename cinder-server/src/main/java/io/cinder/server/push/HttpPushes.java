@@ -96,7 +96,9 @@ public final class HttpPushes {
         loadBody(
                 exchange,
                 request,
-isTwoPhase, body -> isTwoPhase ? prepareRows(exchange, request, body) : pushes.startPush(request, body), responder);
+                isTwoPhase,
+                body -> isTwoPhase ? prepareRows(exchange, request, body) : pushes.startPush(request, body),
+                responder);
     }
 
     /// Like [#startPush], into an open two-phase transaction.

@@ -1,9 +1,9 @@
 package io.cinder.tests.push;
 
-import io.cinder.tools.cluster.LocalProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tools.cluster.LocalProcess;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
 import io.cinder.tools.support.Waits;

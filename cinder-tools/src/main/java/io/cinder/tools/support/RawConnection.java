@@ -1,9 +1,8 @@
 package io.cinder.tools.support;
 
-import java.util.Optional;
-import io.cinder.client.NodeShares;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cinder.client.NodeShares;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
@@ -21,6 +20,7 @@ import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -108,7 +108,11 @@ final class RawConnection implements AutoCloseable {
         if (headers.contains("connection:close")) {
             close();
         }
-        return new RawResponse(Integer.parseInt(statusLine.group(1)), new String(body, UTF_8), System.nanoTime(), findHeader(headers, NodeShares.HEADER).orElse(""));
+        return new RawResponse(
+                Integer.parseInt(statusLine.group(1)),
+                new String(body, UTF_8),
+                System.nanoTime(),
+                findHeader(headers, NodeShares.HEADER).orElse(""));
     }
 
     boolean isOpen() {
