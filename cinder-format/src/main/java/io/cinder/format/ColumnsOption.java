@@ -88,8 +88,10 @@ record ColumnsOption(List<String> fieldNames, List<String> assignments) {
                 escaped = character == '\\' && !escaped;
             } else if (character == '\'' || character == '"' || character == '`') {
                 quote = character;
-            } else if (character == '(' || character == ')') {
-                depth += character == '(' ? 1 : -1;
+            } else if ("([{".indexOf(character) >= 0) {
+                depth++;
+            } else if (")]}".indexOf(character) >= 0) {
+                depth--;
             } else if (character == ',' && depth == 0) {
                 items.add(text.substring(itemStart, index).strip());
                 itemStart = index + 1;

@@ -16,7 +16,10 @@ import java.time.ZoneId;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The options that say how to read a load's input, with all defaults applied. `docs/input-formats.md` lists them.
@@ -60,6 +63,8 @@ public record InputOptions(
         @Nullable ZoneId timeZone,
         ChangeOptions changes,
         List<ChildTable> childTables) {
+
+    private static final Pattern ASSIGNMENT_TARGET = Pattern.compile("^(?:`[^`]*+`|[^=`])*+=");
 
     /// Reads the options under their Doris and StarRocks names, in any spelling, and ignores other entries.
     public static InputOptions parse(Map<String, String> options, InputDialect dialect) {
@@ -134,6 +139,17 @@ public record InputOptions(
 
     public List<String> listChildTableNames() {
         return Lists.transform(childTables, ChildTable::tableName);
+    }
+
+    /// Returns the text of each filter, and of the value of each assignment.
+    public List<String> listExpressions() {
+        return Stream.concat(
+                        assignments.stream()
+                                .map(assignment ->
+                                        ASSIGNMENT_TARGET.matcher(assignment).replaceFirst("")),
+                        Stream.of(precedingFilter, where, changes.deleteCondition())
+                                .filter(Objects::nonNull))
+                .toList();
     }
 
     /// Returns whether the input must pass through an [InputDecoder].

@@ -205,7 +205,9 @@ public final class SchemaChanges {
                     "Cannot make column '%s' NOT NULL or change its DEFAULT: repeat the DEFAULT, or omit it and the nullability"
                             .formatted(current.name()));
         }
-        if (isNullable != current.nullable() || current.type().getPhysicalType() != PhysicalType.STRING) {
+        if (isNullable != current.nullable()
+                || current.type().getPhysicalType() != PhysicalType.STRING
+                || current.type().isNested()) {
             Feature.COLUMN_CHANGES.checkEnabled(catalog.getCatalog().featureLevel());
             // A stored condition is also evaluated for later rows, with the types that it was planned for.
             if (isNullable != current.nullable() || !current.type().equals(stated.type())) {

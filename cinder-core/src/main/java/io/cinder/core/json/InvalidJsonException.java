@@ -7,11 +7,22 @@ public final class InvalidJsonException extends Exception {
     private static final int MAX_STEP_LENGTH = 64;
 
     private final String reason;
+    private final boolean isMalformed;
     private String path = "";
 
     public InvalidJsonException(String reason) {
+        this(reason, /* isMalformed= */ false);
+    }
+
+    InvalidJsonException(String reason, boolean isMalformed) {
         super(null, null, false, false);
         this.reason = reason;
+        this.isMalformed = isMalformed;
+    }
+
+    /// Returns whether the text breaks the grammar of JSON, rather than a limit or a rule of the type.
+    public boolean isMalformed() {
+        return isMalformed;
     }
 
     InvalidJsonException addEnclosingIndex(int index) {

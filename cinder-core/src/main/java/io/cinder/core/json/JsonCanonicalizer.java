@@ -14,7 +14,8 @@ import java.util.TreeMap;
 
 /// Validates JSON text as a value of one nested type, and rewrites it as canonical text in one pass. Not thread-safe.
 ///
-/// The members of a STRUCT can be in any order and letter case, and a missing one is NULL. An unknown member or a
+/// The members of a STRUCT can be in any order and letter case, and a missing one is NULL. `col1`, `col2` and so on
+/// also name its fields by position. An unknown member or a
 /// repeated key is an error, because a value would be lost.
 public final class JsonCanonicalizer {
     /// The most arrays and objects that can enclose a value, as in MySQL.
@@ -57,6 +58,7 @@ public final class JsonCanonicalizer {
                 prefix.appendString(type.fields().get(index).name());
                 prefixes[index] = (prefix + ":").getBytes(UTF_8);
                 fieldIndexes.put(type.fields().get(index).name(), index);
+                fieldIndexes.putIfAbsent(DataType.formatPositionalName(index), index);
             }
         }
     }
@@ -76,6 +78,11 @@ public final class JsonCanonicalizer {
     public JsonCanonicalizer(DataType type, ScalarConverter scalars) {
         this.root = new Node(type);
         this.scalars = scalars;
+    }
+
+    /// The type `JSON` has no elements to convert.
+    public static JsonCanonicalizer forJson() {
+        return new JsonCanonicalizer(DataType.JSON, (_, text) -> text);
     }
 
     public String convertText(String text) throws InvalidJsonException {

@@ -195,7 +195,11 @@ final class JsonLexer {
     }
 
     InvalidJsonException createError(String expected) {
-        return new InvalidJsonException("malformed JSON: expected " + expected
-                + (position < end ? " at byte " + (position - start + 1) + " of the value" : ", but the value ends"));
+        return new InvalidJsonException(
+                "malformed JSON: expected " + expected
+                        + (position < end
+                                ? " at byte " + (position - start + 1) + " of the value"
+                                : ", but the value ends"),
+                /* isMalformed= */ true);
     }
 }

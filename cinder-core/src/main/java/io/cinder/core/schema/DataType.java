@@ -92,6 +92,11 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> fiel
         return type;
     }
 
+    /// Returns the name of the field at `index` in a STRUCT that is created without names.
+    public static String formatPositionalName(int index) {
+        return "col" + (index + 1);
+    }
+
     public static void checkNestingDepth(int depth) {
         checkRange("The nesting depth of a type", depth, 0, MAX_NESTING_DEPTH);
     }

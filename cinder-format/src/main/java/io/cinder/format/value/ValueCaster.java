@@ -80,7 +80,9 @@ public record ValueCaster(ValueSyntax syntax, ZoneId timeZone) {
     public Object castResult(DataType type, Object result) throws InvalidValueException {
         Object value = castValue(
                 type,
-                result instanceof Boolean flag && type.kind() != TypeKind.BOOLEAN ? (Object) (flag ? 1L : 0L) : result);
+                result instanceof Boolean flag && type.kind() != TypeKind.BOOLEAN && !type.isNested()
+                        ? (Object) (flag ? 1L : 0L)
+                        : result);
         if (result instanceof Double number
                 && (value instanceof Long || value instanceof BigDecimal)
                 && (ExactDoubles.isLarge(number) || ExactDoubles.hasUncertainDigits(number))) {

@@ -4,6 +4,10 @@ package io.cinder.protocol.membership;
 ///
 /// The comment of a constant lists its formats. Constants are in alphabetical order, and are never stored or sent.
 public enum Feature {
+    /// The functions, operators and clauses of `AddedSyntax`, in queries, views, `DELETE` conditions and load jobs;
+    /// the plan step `Unnest`, and the aggregations `PERCENTILE_CONT` and `PERCENTILE_DISC`.
+    ADDED_SYNTAX(FeatureLevel.LEVEL_4, "This syntax"),
+
     /// `SnapshotManifest.featureLevel`, and manifests of format version 2.
     BACKUP_LEVELS(FeatureLevel.LEVEL_4, "This snapshot"),
 
@@ -24,9 +28,6 @@ public enum Feature {
 
     /// `RowRemoval.storedDeletes`, `ReadDeletes`, and the higher limits of a table's deletes.
     DELETE_RANGES(FeatureLevel.LEVEL_4, "A DELETE of this size"),
-
-    /// The functions of `ChangedFunctions.needsLevel4`, in stored conditions.
-    ENCODING_FUNCTIONS(FeatureLevel.LEVEL_4, "This function in a DELETE"),
 
     /// `LabelChoice` in renames, recoveries and restores, `SUCCESSION` records, and `isExplicit` of restored copies.
     EXPLICIT_TABLE_REPLACEMENT(FeatureLevel.LEVEL_4, "REPLACE LABELS or KEEP LABELS"),
@@ -95,6 +96,11 @@ public enum Feature {
 
     /// Throws `UNSUPPORTED` unless `clusterLevel` has this feature.
     public void checkEnabled(int clusterLevel) {
-        FeatureLevel.checkEnabled(clusterLevel, level, description);
+        checkEnabled(clusterLevel, description);
+    }
+
+    /// @param subject names the refused part of a request
+    public void checkEnabled(int clusterLevel, String subject) {
+        FeatureLevel.checkEnabled(clusterLevel, level, subject);
     }
 }

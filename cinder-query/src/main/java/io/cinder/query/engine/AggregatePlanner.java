@@ -17,6 +17,7 @@ import io.cinder.sql.expression.Casts;
 import io.cinder.sql.expression.Coercions;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.ExpressionBinder;
+import io.cinder.sql.expression.NestedForms;
 import io.cinder.sql.expression.TypeRules;
 import io.cinder.sql.planner.GroupConcatSyntax;
 import io.cinder.sql.planner.Relation;
@@ -25,6 +26,7 @@ import io.cinder.sql.planner.Scalar.AggregateCall;
 import io.cinder.sql.planner.ScalarTranslator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,15 @@ import org.jspecify.annotations.Nullable;
 final class AggregatePlanner {
     /// Each grouping set repeats the input, so nested ROLLUPs would give a plan of exponential size.
     private static final long MAX_ROLLUP_STEP_COUNT = 1_000;
+
+    /// The aggregates that neither compare nor compute with their first argument, which can therefore be nested.
+    private static final Set<String> COPYING_FUNCTIONS = Set.of(
+            "count",
+            "any_value",
+            "min_by",
+            "max_by",
+            GroupConcatSyntax.FUNCTION_NAME,
+            GroupConcatSyntax.ARRAY_FUNCTION_NAME);
 
     private final ScalarTranslator expressions;
     private final ExpressionBinder binder;
@@ -78,6 +89,7 @@ final class AggregatePlanner {
         List<Expression> outputs = new ArrayList<>();
         aggregate.keys().forEach((columnId, key) -> {
             Expression value = expressions.translateExpression(key);
+            TypeRules.checkComparable(value.type(), "GROUP BY, DISTINCT or the correlation of a subquery");
             if (groupingSet.contains(columnId)) {
                 outputs.add(new Expression.Reference(keys.size(), value.type()));
                 keys.add(addInputValue(value));
@@ -115,8 +127,15 @@ final class AggregatePlanner {
         }
 
         List<Expression> arguments = getArguments(call);
+        checkComparedArguments(call, arguments);
         if (name.equals(GroupConcatSyntax.FUNCTION_NAME)) {
-            return addConcatenation(call, arguments);
+            return addConcatenation(call, arguments, Coercions.castExpression(arguments.getFirst(), DataType.STRING));
+        }
+        if (name.equals(GroupConcatSyntax.ARRAY_FUNCTION_NAME)) {
+            return addArray(call, arguments);
+        }
+        if (name.equals("median") || name.equals("percentile_cont") || name.equals("percentile_disc")) {
+            return addExactPercentile(call, arguments);
         }
         if (name.equals("max_by") || name.equals("min_by")) {
             return addExtremeRow(name.equals("max_by") ? Kind.MAX_BY : Kind.MIN_BY, arguments);
@@ -143,6 +162,14 @@ final class AggregatePlanner {
             case "ndv" -> addAggregation(Kind.APPROXIMATE_COUNT_DISTINCT, arguments, false);
             default -> throw new IllegalArgumentException("Unknown aggregate function=" + name);
         };
+    }
+
+    private static void checkComparedArguments(AggregateCall call, List<Expression> arguments) {
+        boolean onlyCopiesFirst = !call.isDistinct() && COPYING_FUNCTIONS.contains(call.function());
+        int copiedCount = !onlyCopiesFirst ? 0 : call.function().equals("count") ? arguments.size() : 1;
+        String name =
+                call.function().replace("$", "").toUpperCase(Locale.ROOT) + (call.isDistinct() ? "(DISTINCT)" : "");
+        arguments.stream().skip(copiedCount).forEach(argument -> TypeRules.checkComparable(argument.type(), name));
     }
 
     /// A FILTER clause makes the arguments NULL in the rows that it excludes.
@@ -181,23 +208,60 @@ final class AggregatePlanner {
                 "/", binder.bindCall("/", Coercions.castExpression(numerator, DataType.DOUBLE), count), divisor);
     }
 
-    private Expression addConcatenation(AggregateCall call, List<Expression> arguments) {
+    /// Concatenates the text of the elements, which unlike `arguments` is NULL only in the rows that a FILTER excludes.
+    private Expression addArray(AggregateCall call, List<Expression> arguments) {
+        checkCall(
+                String.valueOf(findConstant(call.arguments().getLast())).indexOf(GroupConcatSyntax.SEPARATOR) < 0,
+                "ARRAY_AGG takes one value");
+        Expression value = expressions.translateExpression(call.arguments().getFirst());
+        Expression item = binder.bindCall("json_string", NestedForms.convertToItem(value));
+        if (call.hasFilter()) {
+            item = binder.bindCall("if", expressions.translateCondition(call.filter()), item, Expression.Constant.NULL);
+        }
+        Expression items = addConcatenation(call, arguments, addInputValue(item));
+        return Coercions.castExpression(
+                binder.bindCall("concat", Expression.Constant.of("["), items, Expression.Constant.of("]")),
+                DataType.ofArray(NestedForms.findElementType(List.of(value))));
+    }
+
+    private Expression addExactPercentile(AggregateCall call, List<Expression> arguments) {
+        String name = call.function().toUpperCase(Locale.ROOT);
+        boolean isMedian = name.equals("MEDIAN");
+        checkCall(
+                arguments.size() == (isMedian ? 1 : 2),
+                name + " requires a value" + (isMedian ? "" : " and a fraction"));
+        Expression value = arguments.getFirst();
+        Kind kind = name.equals("PERCENTILE_DISC") ? Kind.PERCENTILE_DISC : Kind.PERCENTILE_CONT;
+        checkCall(
+                kind == Kind.PERCENTILE_DISC || !TypeRules.isTemporal(value.type()),
+                "%s requires numbers, but has type=%s; use PERCENTILE_DISC".formatted(name, value.type()));
+        return addAggregation(new Aggregation(
+                kind,
+                List.of(kind == Kind.PERCENTILE_DISC ? value : Coercions.castExpression(value, DataType.DOUBLE)),
+                call.isDistinct(),
+                isMedian ? Expression.Constant.of(0.5) : getFraction(call),
+                List.of(),
+                Aggregation.Phase.COMPLETE));
+    }
+
+    private Expression addConcatenation(AggregateCall call, List<Expression> arguments, Expression text) {
+        String name = call.function().replace("$", "").toUpperCase(Locale.ROOT);
         String roles = requireNonNull(
                 getConstantArgument(call, arguments.size() - 1, DataType.STRING).text());
         int separatorIndex = roles.indexOf(GroupConcatSyntax.SEPARATOR);
         checkCall(
                 separatorIndex == roles.lastIndexOf(GroupConcatSyntax.SEPARATOR),
                 "GROUP_CONCAT takes one value and one separator; combine values with CONCAT");
-        List<Expression> inputs = Lists.newArrayList(Coercions.castExpression(arguments.getFirst(), DataType.STRING));
+        List<Expression> inputs = Lists.newArrayList(text);
         List<OrderKey> orderKeys = new ArrayList<>();
         for (int index = 1; index < roles.length(); index++) {
             if (index != separatorIndex) {
                 checkCall(
                         findConstant(call.arguments().get(index)) == null,
-                        "GROUP_CONCAT cannot order by a constant or an ordinal");
+                        name + " cannot order by a constant or an ordinal");
                 checkCall(
                         !call.isDistinct() || arguments.get(index).equals(arguments.getFirst()),
-                        "GROUP_CONCAT with DISTINCT can order only by its value");
+                        name + " with DISTINCT can order only by its value");
                 boolean isDescending = roles.charAt(index) == GroupConcatSyntax.DESCENDING_KEY;
                 orderKeys.add(new OrderKey(inputs.size(), isDescending, !isDescending));
                 inputs.add(arguments.get(index));
@@ -221,13 +285,19 @@ final class AggregatePlanner {
     /// Ignores Doris's third argument, the compression.
     private Expression addPercentile(AggregateCall call, List<Expression> arguments) {
         checkCall(arguments.size() == 2 || arguments.size() == 3, "PERCENTILE_APPROX requires a value and a fraction");
-        Expression.Constant fraction = getConstantArgument(call, 1, DataType.DOUBLE);
-        checkCall(
-                fraction.getValue() instanceof Double value && value >= 0 && value <= 1,
-                "PERCENTILE_APPROX requires a fraction from 0 to 1, but fraction=" + fraction);
+        Expression.Constant fraction = getFraction(call);
         List<Expression> values = List.of(Coercions.castExpression(arguments.getFirst(), DataType.DOUBLE));
         return addAggregation(new Aggregation(
                 Kind.PERCENTILE, values, call.isDistinct(), fraction, List.of(), Aggregation.Phase.COMPLETE));
+    }
+
+    private Expression.Constant getFraction(AggregateCall call) {
+        Expression.Constant fraction = getConstantArgument(call, 1, DataType.DOUBLE);
+        checkCall(
+                fraction.getValue() instanceof Double value && value >= 0 && value <= 1,
+                call.function().toUpperCase(Locale.ROOT) + " requires a fraction from 0 to 1, but fraction="
+                        + fraction);
+        return fraction;
     }
 
     private Expression.Constant getConstantArgument(AggregateCall call, int index, DataType type) {

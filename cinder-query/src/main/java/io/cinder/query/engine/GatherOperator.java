@@ -108,7 +108,11 @@ final class GatherOperator implements RemoteOperator {
     /// Returns whether every run of `step` gives the same rows, unlike a limit or a partial aggregate.
     private static boolean isRepeatable(PlanNode step) {
         return switch (step) {
-            case PlanNode.TabletScan _, PlanNode.EncodedRows _, PlanNode.Filter _, PlanNode.Project _ -> true;
+            case PlanNode.TabletScan _,
+                    PlanNode.EncodedRows _,
+                    PlanNode.Filter _,
+                    PlanNode.Project _,
+                    PlanNode.Unnest _ -> true;
             case PlanNode.Join join -> !join.keepsRight();
             default -> false;
         };

@@ -1,7 +1,10 @@
 package io.cinder.query.engine;
 
 import com.google.common.collect.Streams;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TypeKind;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.query.plan.Aggregation;
 import io.cinder.query.plan.DistinctList;
@@ -64,6 +67,7 @@ record PhysicalPlanner(
                 yield plans.size() == 1 ? plans.getFirst() : uniteInputs(plans);
             }
             case Relation.Sort sort -> new ProjectPlanner(expressions, inputs.getFirst()).translateSort(sort);
+            case Relation.Unnest step -> translateUnnest(step, inputs.getFirst(), expressions);
             case Relation.Join join -> translateJoin(join, inputs.getFirst(), inputs.getLast(), expressions);
             case Relation.SetOperation operation -> translateSetOperation(operation, inputs);
             case Relation.Barrier barrier -> translateBarrier(barrier, inputs.getFirst());
@@ -82,6 +86,23 @@ record PhysicalPlanner(
                 aggregate.aggregations().stream().anyMatch(Aggregation::dependsOnRowOrder);
             default -> false;
         };
+    }
+
+    private static PlanNode translateUnnest(Relation.Unnest step, PlanNode input, ScalarTranslator expressions) {
+        List<Expression> arrays = new ArrayList<>();
+        for (Expression array : expressions.translateExpressions(step.arrays().values())) {
+            TypeKind kind = array.type().kind();
+            if (kind != TypeKind.ARRAY && kind != TypeKind.JSON && !array.type().equals(TypeRules.NULL_TYPE)) {
+                throw new CinderException(
+                        ErrorCode.INVALID_QUERY,
+                        "UNNEST needs an ARRAY, a JSON array, or a MAP with two column names, but has type="
+                                + array.type());
+            }
+            arrays.add(kind == TypeKind.ARRAY ? array : Coercions.castExpression(array, DataType.JSON));
+        }
+        return Pushdown.addUnnest(
+                input,
+                new PlanNode.Unnest(input, List.copyOf(arrays), step.ordinalColumnId() != null, step.keepsEmpty()));
     }
 
     private PlanNode translateBarrier(Relation.Barrier barrier, PlanNode input) {
@@ -210,6 +231,9 @@ record PhysicalPlanner(
 
     private PlanNode combineInputs(Relation.SetOperation.Kind kind, List<PlanNode> inputs) {
         PlanNode.UnionAll union = uniteInputs(inputs);
+        if (kind != Relation.SetOperation.Kind.UNION_ALL) {
+            union.types().forEach(type -> TypeRules.checkComparable(type, kind.name()));
+        }
         return switch (kind) {
             case UNION_ALL -> union;
             case UNION -> removeDuplicates(union);

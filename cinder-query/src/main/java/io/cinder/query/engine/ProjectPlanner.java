@@ -82,10 +82,16 @@ final class ProjectPlanner {
     private List<OrderKey> translateSortKeys(List<Scalar.SortKey> keys, DistinctList<Expression> columns) {
         return keys.stream()
                 .map(key -> new OrderKey(
-                        columns.addElement(expressions.translateExpression(key.value())),
+                        columns.addElement(checkComparable(
+                                expressions.translateExpression(key.value()), "ORDER BY or PARTITION BY")),
                         key.isDescending(),
                         key.nullsFirst()))
                 .toList();
+    }
+
+    static Expression checkComparable(Expression value, String use) {
+        TypeRules.checkComparable(value.type(), use);
+        return value;
     }
 
     private Expression translateCall(Scalar.WindowCall call, Frame frame) {
@@ -101,6 +107,7 @@ final class ProjectPlanner {
                 binder.bindAverage(
                         argument.type(), addWindow(Kind.SUM, argument, frame), addWindow(Kind.COUNT, argument, frame));
             case "ANY_VALUE" -> addWindow(Kind.MIN, argument, frame);
+            case "MIN", "MAX" -> addWindow(Kind.valueOf(name), checkComparable(argument, name), frame);
             case "NTILE" -> {
                 if (getRowCount(argument) == 0) {
                     throw new CinderException(ErrorCode.INVALID_QUERY, "NTILE requires a positive bucket count");
@@ -112,7 +119,7 @@ final class ProjectPlanner {
                         Enums.getIfPresent(Kind.class, name)
                                 .toJavaUtil()
                                 .orElseThrow(() -> new CinderException(
-                                        ErrorCode.UNSUPPORTED, name + " cannot have an OVER clause")),
+                                        ErrorCode.UNSUPPORTED, name.replace("$", "") + " cannot have an OVER clause")),
                         argument,
                         frame);
         };

@@ -7,6 +7,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
 import io.cinder.core.schema.ViewDefinition;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.MaterializedView;
@@ -18,6 +19,7 @@ import io.cinder.query.StatementSnapshot;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.view.ViewRewriter;
 import io.cinder.sql.expression.Expression.Constant;
+import io.cinder.sql.planner.AddedSyntax;
 import io.cinder.sql.planner.ExpandedView;
 import io.cinder.sql.planner.LogicalPlan;
 import io.cinder.sql.planner.ParsedQuery;
@@ -185,6 +187,12 @@ record QueryResolver(
             throw new CinderException(
                     ErrorCode.ACCESS_DENIED,
                     "Access denied: EXPLAIN of a view needs the SELECT privilege on its tables");
+        }
+        if (!Feature.ADDED_SYNTAX.isEnabled(catalog.featureLevel())) {
+            // The cached catalog can be from before the upgrade was finalized.
+            AddedSyntax.findName(query, budget)
+                    .ifPresent(name -> Feature.ADDED_SYNTAX.checkEnabled(
+                            takeSnapshot(List.of()).catalog().featureLevel(), name));
         }
         LogicalPlan plan = plans.getPlan(query, session.database(), catalog, budget);
         authorizeOtherTables(plan, names);

@@ -7,6 +7,7 @@ import com.google.common.graph.Traverser;
 import com.google.common.primitives.Ints;
 import io.cinder.core.id.TableId;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.PhysicalType;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.TableSnapshot;
@@ -23,7 +24,6 @@ import io.cinder.query.view.ViewScanTemplate;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.Expression.Constant;
 import io.cinder.sql.expression.ExpressionBinder;
-import io.cinder.sql.expression.TypeRules;
 import io.cinder.sql.planner.LiteralPattern;
 import io.cinder.sql.planner.LogicalPlan;
 import io.cinder.sql.planner.ParsedQuery;
@@ -238,9 +238,10 @@ final class QueryTemplate {
 
     private static boolean isQuick(Expression expression) {
         return !(expression instanceof Expression.Call call)
-                || (!TypeRules.isString(call.type())
+                || (call.type().getPhysicalType() != PhysicalType.STRING
                         && call.arguments().stream()
-                                .allMatch(argument -> !TypeRules.isString(argument.type()) && isQuick(argument)));
+                                .allMatch(argument ->
+                                        argument.type().getPhysicalType() != PhysicalType.STRING && isQuick(argument)));
     }
 
     /// This excludes every plan whose scan has other conditions than those of the filter, in that order.

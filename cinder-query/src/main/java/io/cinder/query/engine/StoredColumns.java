@@ -27,7 +27,7 @@ final class StoredColumns {
                         .boxed()
                         .flatMap(index -> union.inputColumnIds().stream().map(columnIds -> columnIds.get(index)))
                         .collect(Collectors.toSet());
-            case Relation.Sort _, Relation.Filter _, Relation.Join _, Relation.Barrier _ ->
+            case Relation.Sort _, Relation.Filter _, Relation.Join _, Relation.Barrier _, Relation.Unnest _ ->
                 Set.copyOf(Sets.difference(outputColumnIds, Scalar.findColumnIds(node.getExpressions())));
             case Relation.Project project -> findCopiedColumns(project, outputColumnIds);
             default -> Set.of();

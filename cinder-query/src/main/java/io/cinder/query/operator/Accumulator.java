@@ -15,6 +15,7 @@ interface Accumulator {
             case CONCAT -> new ConcatAccumulator(aggregation, context);
             case APPROXIMATE_COUNT_DISTINCT ->
                 new SketchAccumulator(aggregation, DistinctSketch::new, context.memory());
+            case PERCENTILE_CONT, PERCENTILE_DISC -> new PercentileAccumulator(aggregation, context);
             case PERCENTILE -> {
                 double fraction =
                         (Double) requireNonNull(aggregation.parameter().getValue());

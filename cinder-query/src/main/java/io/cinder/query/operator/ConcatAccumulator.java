@@ -90,7 +90,7 @@ final class ConcatAccumulator implements Accumulator {
             if (text.size() > DataType.MAX_STRING_BYTES) {
                 throw new CinderException(
                         ErrorCode.LIMIT_EXCEEDED,
-                        "A result of GROUP_CONCAT exceeds maxLength=" + DataType.MAX_STRING_BYTES);
+                        "A result of GROUP_CONCAT or ARRAY_AGG exceeds maxLength=" + DataType.MAX_STRING_BYTES);
             }
         }
         return text.toByteArray();

@@ -180,6 +180,7 @@ public final class OperatorFactory {
                         .map(input -> Operator.createLazily(() -> inputs.apply(input)))
                         .toList());
             case PlanNode.Window window -> new WindowOperator(inputs.apply(window.input()), window, context);
+            case PlanNode.Unnest step -> new UnnestOperator(inputs.apply(step.input()), step, context);
             case PlanNode.Shared shared -> readSharedRows(shared, inputs);
         };
     }

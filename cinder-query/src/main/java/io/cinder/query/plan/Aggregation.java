@@ -8,7 +8,7 @@ import java.util.List;
 /// A call of an aggregate function. The planner reduces all other aggregates to these.
 ///
 /// @param arguments one expression, whose NULLs are skipped. `COUNT` has any number, and `CONCAT` adds its order keys
-/// @param parameter the separator of `CONCAT`, or the fraction of `PERCENTILE`; otherwise NULL
+/// @param parameter the separator of `CONCAT`, or the fraction of a percentile; otherwise NULL
 /// @param orderKeys the order of the values of `CONCAT`, by index in `arguments`
 public record Aggregation(
         Kind kind,
@@ -29,7 +29,13 @@ public record Aggregation(
         PERCENTILE,
         /// The arguments are a value and a key, which is NULL if the value is.
         MAX_BY,
-        MIN_BY
+        MIN_BY,
+
+        /// Exact, and interpolated between two values. A second argument is the number of rows with the value.
+        PERCENTILE_CONT,
+
+        /// Likewise, but the first value whose cumulative share of the rows reaches the fraction.
+        PERCENTILE_DISC
     }
 
     public enum Phase {
@@ -52,7 +58,8 @@ public record Aggregation(
         return switch (kind) {
             case COUNT -> DataType.BIGINT;
             case SUM -> TypeRules.getSumType(arguments.getFirst().type());
-            case MIN, MAX, MIN_BY, MAX_BY, SINGLE_VALUE -> arguments.getFirst().type();
+            case MIN, MAX, MIN_BY, MAX_BY, SINGLE_VALUE, PERCENTILE_CONT, PERCENTILE_DISC ->
+                arguments.getFirst().type();
             case CONCAT -> DataType.STRING;
             case APPROXIMATE_COUNT_DISTINCT ->
                 phase == Phase.PARTIAL || phase == Phase.COMBINING ? DataType.STRING : DataType.BIGINT;
@@ -63,7 +70,7 @@ public record Aggregation(
     /// Returns whether the same rows in another order can give another result.
     public boolean dependsOnRowOrder() {
         return switch (kind) {
-            case COUNT, MIN, MAX, MIN_BY, MAX_BY, SINGLE_VALUE -> false;
+            case COUNT, MIN, MAX, MIN_BY, MAX_BY, SINGLE_VALUE, PERCENTILE_CONT, PERCENTILE_DISC -> false;
             case SUM -> !TypeRules.isExact(getType());
             case CONCAT, APPROXIMATE_COUNT_DISTINCT, PERCENTILE -> true;
         };
@@ -86,8 +93,13 @@ public record Aggregation(
         return switch (kind) {
             case MAX_BY -> List.of(this, of(Kind.MAX, List.of(arguments.getLast()), false));
             case MIN_BY -> List.of(this, of(Kind.MIN, List.of(arguments.getLast()), false));
+            case PERCENTILE_CONT, PERCENTILE_DISC -> List.of(of(Kind.COUNT, arguments, false));
             default -> List.of(this);
         };
+    }
+
+    boolean isExactPercentile() {
+        return kind == Kind.PERCENTILE_CONT || kind == Kind.PERCENTILE_DISC;
     }
 
     public boolean hasSketch() {

@@ -44,7 +44,7 @@ public record JoinDistributor(
             return distributeJoin(join, isReduced);
         }
         boolean isInputReduced = switch (node) {
-            case PlanNode.Filter _, PlanNode.Project _ -> isReduced;
+            case PlanNode.Filter _, PlanNode.Project _, PlanNode.Unnest _ -> isReduced;
             case PlanNode.Aggregate _, PlanNode.Limit _ -> true;
             case PlanNode.Sort sort -> sort.limit() != PlanNode.NO_LIMIT;
             default -> false;
@@ -92,6 +92,7 @@ public record JoinDistributor(
         return switch (step) {
             case PlanNode.Filter filter -> Pushdown.addFilter(input, filter.conditions());
             case PlanNode.Project project -> Pushdown.addProject(input, project.expressions());
+            case PlanNode.Unnest unnest -> Pushdown.addUnnest(input, unnest);
             case PlanNode.Aggregate aggregate ->
                 Pushdown.addAggregate(input, aggregate.keys(), aggregate.aggregations());
             case PlanNode.Sort sort -> Pushdown.addSort(input, sort.keys(), 0, sort.limit());

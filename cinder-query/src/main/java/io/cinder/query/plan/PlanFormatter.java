@@ -40,6 +40,7 @@ public final class PlanFormatter {
             case PlanNode.Join join ->
                 "Join keys=%s conditions=%s keepsLeft=%b keepsRight=%b"
                         .formatted(join.keys(), join.conditions(), join.keepsLeft(), join.keepsRight());
+            case PlanNode.Unnest step -> "Unnest %s keepsEmpty=%b".formatted(step.arrays(), step.keepsEmpty());
             case PlanNode.Shared shared -> "Shared id=" + shared.sharingId();
             case PlanNode.UnionAll _ -> "UnionAll";
             case PlanNode.SelectPartition step ->

@@ -207,6 +207,23 @@ public sealed interface PlanNode {
     @TypeId(1601)
     record Exchange(PlanNode fragment, List<ScanTarget> targets, boolean isDivisible) implements PlanNode {}
 
+    /// Repeats each row for the elements of its `arrays`, which are of type ARRAY or JSON, and appends a column for
+    /// each.
+    ///
+    /// @param hasOrdinal whether a last column numbers the elements from 1
+    /// @param keepsEmpty whether a row without elements is returned once, with NULL
+    @TypeId(1910)
+    record Unnest(PlanNode input, List<Expression> arrays, boolean hasOrdinal, boolean keepsEmpty) implements PlanNode {
+        public List<DataType> getAddedTypes() {
+            return Stream.concat(
+                            arrays.stream()
+                                    .map(Expression::type)
+                                    .map(type -> type.equals(DataType.JSON) ? type : type.getElementType()),
+                            hasOrdinal ? Stream.of(DataType.BIGINT) : Stream.empty())
+                    .toList();
+        }
+    }
+
     /// An equality of an expression over the left input and one over the right input, which have the same encoding.
     record JoinKey(Expression left, Expression right, boolean matchesNulls) {}
 
@@ -222,6 +239,7 @@ public sealed interface PlanNode {
             case Join join -> List.of(join.left(), join.right());
             case UnionAll union -> union.inputs();
             case Window window -> List.of(window.input());
+            case Unnest step -> List.of(step.input());
             case Broadcast broadcast -> List.of(broadcast.input());
             case TopGroups top -> List.of(top.input());
             case CachedTopGroups top -> List.of(top.input());
@@ -254,6 +272,7 @@ public sealed interface PlanNode {
                         join.keepsRight());
             case UnionAll union -> new UnionAll(inputs, union.types());
             case Window window -> new Window(inputs.getFirst(), window.call());
+            case Unnest step -> new Unnest(inputs.getFirst(), step.arrays(), step.hasOrdinal(), step.keepsEmpty());
             case Broadcast broadcast -> new Broadcast(inputs.getFirst(), broadcast.maxRowCount());
             case TopGroups top ->
                 new TopGroups(
@@ -300,6 +319,8 @@ public sealed interface PlanNode {
                 }
                 yield types;
             }
+            case Unnest step ->
+                ImmutableList.copyOf(Iterables.concat(step.input().getTypes(), step.getAddedTypes()));
             case UnionAll union -> union.types();
             case EncodedRows rows -> rows.types();
             case Window window -> appendType(window.input(), window.call().type());

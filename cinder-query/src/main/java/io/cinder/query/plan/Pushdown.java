@@ -24,7 +24,8 @@ import java.util.stream.Stream;
 
 /// Adds steps to a plan, and moves as much of each as possible into the fragment that runs on the replicas.
 ///
-/// A fragment is one projection of a filtered scan, and then any joins, filters and projections, until an aggregate or
+/// A fragment is one projection of a filtered scan, and then any joins, unnestings, filters and projections, until an
+/// aggregate or
 /// a limit ends it. The step that completes these always lies above their [Gather], so nothing more is added to it.
 public final class Pushdown {
     /// Above this, a top-N per replica uses much memory and removes few rows.
@@ -147,7 +148,15 @@ public final class Pushdown {
                         : new Project(gather.fragment(), expressions));
     }
 
+    /// Returns `step` over `input`.
+    public static PlanNode addUnnest(PlanNode input, PlanNode.Unnest step) {
+        return input instanceof Gather gather && step.arrays().stream().allMatch(gather::canEvaluate)
+                ? gather.withFragment(step.withInputs(List.of(gather.fragment())))
+                : step.withInputs(List.of(input));
+    }
+
     /// The replicas group by the arguments of DISTINCT aggregations too, so those are deduplicated in the final step.
+    /// For an exact percentile, they count the rows of each value.
     public static PlanNode addAggregate(PlanNode input, List<Expression> keys, List<Aggregation> aggregations) {
         if (!(input instanceof Gather gather)
                 || !aggregations.stream().allMatch(Aggregation::isDistributable)
@@ -157,7 +166,9 @@ public final class Pushdown {
         }
         List<Expression> partialKeys = Stream.concat(
                         keys.stream(),
-                        aggregations.stream().filter(Aggregation::distinct).flatMap(call -> call.arguments().stream()))
+                        aggregations.stream()
+                                .filter(call -> call.distinct() || call.isExactPercentile())
+                                .flatMap(call -> call.arguments().stream()))
                 .distinct()
                 .toList();
         List<Aggregation> partialCalls = aggregations.stream()
@@ -166,10 +177,11 @@ public final class Pushdown {
                 .distinct()
                 .toList();
         // Sketches are large, so they must not be repeated for each value of a DISTINCT argument.
-        PlanNode partial =
-                !keys.containsAll(partialKeys) && partialCalls.stream().anyMatch(Aggregation::hasSketch)
-                        ? uniteSeparateAggregates(gather, keys, partialKeys, partialCalls)
-                        : createPartialAggregate(gather, partialKeys, partialCalls);
+        PlanNode partial = !keys.containsAll(partialKeys)
+                        && aggregations.stream().noneMatch(Aggregation::isExactPercentile)
+                        && partialCalls.stream().anyMatch(Aggregation::hasSketch)
+                ? uniteSeparateAggregates(gather, keys, partialKeys, partialCalls)
+                : createPartialAggregate(gather, partialKeys, partialCalls);
 
         List<Expression> partialColumns = partial.createReferences();
         var keyIndexes = DistinctList.copyOf(partialKeys);
@@ -177,16 +189,20 @@ public final class Pushdown {
         UnaryOperator<List<Expression>> findKeys = expressions -> expressions.stream()
                 .map(key -> partialColumns.get(keyIndexes.getIndex(key)))
                 .toList();
-        List<Aggregation> finalCalls = aggregations.stream()
-                .map(call -> call.distinct()
-                        ? call.withInput(findKeys.apply(call.arguments()), Aggregation.Phase.COMPLETE)
-                        : call.withInput(
-                                call.listPartialCalls().stream()
-                                        .map(part ->
-                                                partialColumns.get(partialKeys.size() + callIndexes.getIndex(part)))
-                                        .toList(),
-                                Aggregation.Phase.FINAL))
-                .toList();
+        UnaryOperator<Aggregation> completeCall = call -> {
+            if (call.distinct()) {
+                return call.withInput(findKeys.apply(call.arguments()), Aggregation.Phase.COMPLETE);
+            }
+            List<Expression> states = call.listPartialCalls().stream()
+                    .map(part -> partialColumns.get(partialKeys.size() + callIndexes.getIndex(part)))
+                    .toList();
+            return call.isExactPercentile()
+                    ? call.withInput(
+                            List.of(findKeys.apply(call.arguments()).getFirst(), states.getFirst()),
+                            Aggregation.Phase.COMPLETE)
+                    : call.withInput(states, Aggregation.Phase.FINAL);
+        };
+        List<Aggregation> finalCalls = aggregations.stream().map(completeCall).toList();
         // A sum of sums can have a wider type than the sum.
         return castColumns(
                 new PlanNode.Aggregate(partial, findKeys.apply(keys), finalCalls, false),

@@ -23,6 +23,9 @@ public record RowEstimator(Map<String, TableSnapshot> tables) {
     /// Groups are in memory already, so a larger table is the better input to stream.
     private static final double MAX_GROUP_COUNT = 100_000;
 
+    /// The lines of a typical receipt.
+    private static final double ARRAY_LENGTH = 10;
+
     private static final Estimate SINGLE_ROW = new Estimate(1, 1);
     private static final Estimate SYSTEM_TABLE = new Estimate(1_000, 1_000);
 
@@ -63,6 +66,10 @@ public record RowEstimator(Map<String, TableSnapshot> tables) {
                     PlanNode.Exchange _,
                     PlanNode.TruncateGroups _,
                     PlanNode.TopRows _ -> estimateStep(node.getInputs().getFirst(), scan);
+            case PlanNode.Unnest step -> {
+                Estimate input = estimateStep(step.input(), scan);
+                yield new Estimate(ARRAY_LENGTH * input.rowCount(), ARRAY_LENGTH * input.unfilteredRowCount());
+            }
             case PlanNode.Sort sort -> estimateStep(sort.input(), scan).limitRows((double) sort.limit());
             case PlanNode.Limit limit -> estimateStep(limit.input(), scan).limitRows((double) limit.end());
             case PlanNode.Filter filter -> applyFilter(estimateStep(filter.input(), scan));

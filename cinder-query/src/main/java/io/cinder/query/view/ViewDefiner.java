@@ -299,6 +299,7 @@ public final class ViewDefiner {
                     "The view has columnCount=%d and expressionDepth=%d, but the limits are %d and %d"
                             .formatted(types.size(), depth, MAX_COLUMN_COUNT, MAX_EXPRESSION_DEPTH));
         }
+        types.forEach(type -> TypeRules.checkComparable(type, "a materialized view"));
         if (types.stream().anyMatch(type -> type.equals(TypeRules.NULL_TYPE) || TypeRules.isUnbounded(type))) {
             throw createRefusal("a value has no column type; add a CAST");
         }

@@ -14,7 +14,6 @@ import io.cinder.protocol.correction.CommitWithDeletes;
 import io.cinder.protocol.correction.DeleteRows;
 import io.cinder.protocol.correction.FindUncountedDelete;
 import io.cinder.protocol.correction.GetClosedTransactions;
-import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.RowPredicate;
@@ -31,7 +30,7 @@ import io.cinder.server.sql.QueryExecutor;
 import io.cinder.server.sql.SqlTransaction;
 import io.cinder.server.sql.StatementContext;
 import io.cinder.server.sql.StatementResult;
-import io.cinder.sql.expression.ChangedFunctions;
+import io.cinder.server.sql.StoredExpressions;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.ExpressionBinder;
 import io.cinder.sql.planner.ExpressionParser;
@@ -75,9 +74,7 @@ record RowDeleter(QueryExecutor queries, StatementContext context) {
         String condition = new SubqueryInliner(query -> queries.startQuery(query, context, /* storesResult= */ false))
                 .inlineSubqueries(statement.condition());
         RowPredicate predicate = createPredicate(condition, databaseName, table, now);
-        if (ChangedFunctions.needsLevel4(RowPredicates.decodeCondition(predicate))) {
-            Feature.ENCODING_FUNCTIONS.checkEnabled(catalog.featureLevel());
-        }
+        StoredExpressions.checkEnabled(condition, catalog.featureLevel());
         var command = new DeleteRows(
                 UUID.randomUUID(),
                 table.id(),

@@ -57,14 +57,13 @@ final class JsonFragments extends AbstractIterator<ByteBuffer> {
         json.writeStartObject();
         for (int index = 0; index < columns.size(); index++) {
             String name = columns.get(index).name();
+            DataType type = columns.get(index).type();
             Object value = row.get(index);
             switch (value) {
                 case null -> json.writeNullField(name);
                 case InsertStatement.ColumnDefault _ -> {}
-                case Boolean flag -> json.writeStringField(name, flag ? "1" : "0");
-                default ->
-                    json.writeStringField(
-                            name, formatValue(value, columns.get(index).type()));
+                case Boolean flag when !type.isNested() -> json.writeStringField(name, flag ? "1" : "0");
+                default -> json.writeStringField(name, formatValue(value, type));
             }
         }
         if (row.stream().allMatch(InsertStatement.ColumnDefault.class::isInstance)) {

@@ -1,5 +1,8 @@
 package io.cinder.server.sql;
 
+import com.google.common.collect.Maps;
+import io.cinder.format.InputDialect;
+import io.cinder.format.InputOptions;
 import io.cinder.protocol.membership.Feature;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +19,8 @@ public final class JobOptions {
             "parse_json_strings",
             "truncate_timestamps");
 
+    private static final List<String> EXPRESSION_NAMES = List.of("columns", "preceding_filter", "where");
+
     private JobOptions() {}
 
     /// Throws if the cluster can have a node that does not know one of `options`, whose names are normalized.
@@ -23,6 +28,11 @@ public final class JobOptions {
         if (!Collections.disjoint(options.keySet(), LEVEL_4_NAMES)
                 || Boolean.parseBoolean(options.get("empty_field_as_null"))) {
             Feature.INPUT_CONTRACTS.checkEnabled(context.readCatalog().featureLevel());
+        }
+        Map<String, String> expressionOptions = Maps.filterKeys(options, EXPRESSION_NAMES::contains);
+        for (String expression :
+                InputOptions.parse(expressionOptions, InputDialect.NATIVE).listExpressions()) {
+            StoredExpressions.checkEnabled(expression, context.readCatalog().featureLevel());
         }
     }
 }

@@ -3,6 +3,7 @@ package io.cinder.sql.expression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
+import com.google.common.base.Utf8;
 import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -53,7 +54,7 @@ public final class Casts {
                 case DATE -> convertToDateTime(value).toLocalDate();
                 case DATETIME -> truncateFraction(convertToDateTime(value), type.scale());
                 case CHAR, VARCHAR, STRING -> convertToText(value, type);
-                case JSON, ARRAY, MAP, STRUCT -> (String) value;
+                case JSON, ARRAY, MAP, STRUCT -> checkSize((String) value);
             };
         } catch (ArithmeticException overflow) {
             throw new CinderException(
@@ -146,6 +147,12 @@ public final class Casts {
             throw new CinderException(
                     ErrorCode.INVALID_QUERY, "Cannot convert value='%.100s' to a number".formatted(text), invalid);
         }
+    }
+
+    /// A function of a nested type returns canonical text.
+    private static String checkSize(String text) {
+        StringFunctions.checkLength(Utf8.encodedLength(text));
+        return text;
     }
 
     private static String convertToText(Object value, DataType type) {

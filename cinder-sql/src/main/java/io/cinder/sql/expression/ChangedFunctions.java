@@ -13,16 +13,14 @@ public final class ChangedFunctions {
 
     static final String CORRECTED_SUFFIX = "#2";
 
-    private static final Set<String> LEVEL_4_FUNCTIONS = Set.of(
+    private static final Set<String> ADDED_FUNCTIONS = Set.of(
             "md5", "sha", "sha1", "sha2", "to_base64", "from_base64", "split_part", "regexp_extract", "time_slice");
 
     private ChangedFunctions() {}
 
-    /// Returns whether `expression` calls a function that release 0.3.0 lacks.
-    public static boolean needsLevel4(Expression expression) {
-        return expression instanceof Expression.Call call
-                && (LEVEL_4_FUNCTIONS.contains(call.function())
-                        || call.arguments().stream().anyMatch(ChangedFunctions::needsLevel4));
+    /// Returns whether release 0.3.0 lacks the scalar function with this SQL name.
+    public static boolean isAdded(String function) {
+        return ADDED_FUNCTIONS.contains(function) || NestedForms.listNames().contains(function);
     }
 
     static String getCorrectedName(String function) {

@@ -18,18 +18,19 @@ public final class Coercions {
         if (expression.type().equals(type)) {
             return expression;
         }
-        if (type.isNested() && !expression.type().equals(TypeRules.NULL_TYPE)) {
-            throw new CinderException(
-                    ErrorCode.UNSUPPORTED, "Cannot convert type=%s to type=%s".formatted(expression.type(), type));
+        if (type.isNested() || expression.type().isNested()) {
+            return NestedCasts.castExpression(expression, type);
         }
         String function =
                 ChangedFunctions.isFloatToText(expression.type(), type) ? ChangedFunctions.FLOAT_TO_TEXT : "cast";
         return ConstantFolder.foldCall(new Call(function, List.of(HexLiterals.resolveLiteral(expression, type)), type));
     }
 
-    /// Returns whether `call` is the result of [#castExpression].
+    /// Returns whether `call` is the result of [#castExpression] for two types that are not nested.
     public static boolean isCast(Call call) {
         return call.arguments().size() == 1
+                && !call.type().isNested()
+                && !call.arguments().getFirst().type().isNested()
                 && call.equals(castExpression(call.arguments().getFirst(), call.type()));
     }
 
@@ -44,6 +45,8 @@ public final class Coercions {
     /// Puts a constant on the right and, where that is exact, gives it the other operand's type. A column then needs
     /// no cast, so that the comparison can prune.
     static Expression bindComparison(Comparison comparison, Expression left, Expression right, ZoneId timeZone) {
+        TypeRules.checkComparable(left.type(), "a comparison");
+        TypeRules.checkComparable(right.type(), "a comparison");
         Expression first = resolveUtcOffset(HexLiterals.resolveLiteral(left, right.type()), right.type(), timeZone);
         Expression second = resolveUtcOffset(HexLiterals.resolveLiteral(right, left.type()), left.type(), timeZone);
         if (first instanceof Constant && !(second instanceof Constant)) {

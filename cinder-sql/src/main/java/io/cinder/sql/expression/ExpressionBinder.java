@@ -95,7 +95,10 @@ public record ExpressionBinder(ZoneId timeZone, Instant currentTime, Mode mode) 
                 yield new Call("coalesce", castArguments(arguments, type), type);
             }
             case "concat_ws" -> bindSeparatedConcatenation(call.checkArgumentCount(2, Integer.MAX_VALUE));
-            case "least", "greatest" -> bindFunction(call.function(), coerceTimes(arguments));
+            case "least", "greatest" -> {
+                arguments.forEach(argument -> TypeRules.checkComparable(argument.type(), call.function()));
+                yield bindFunction(call.function(), coerceTimes(arguments));
+            }
             case LIMIT_LENGTH -> bindFunction(mode == Mode.QUERY ? "left" : StringFunctions.CHECK_LENGTH, arguments);
 
             case RoundingGuard.GUARD_SECONDS ->
@@ -105,7 +108,7 @@ public record ExpressionBinder(ZoneId timeZone, Instant currentTime, Mode mode) 
                         call.getArgument(0, 2), arguments.getLast().equals(Constant.TRUE), this);
             case "regexp_like" -> bindRegexp(call.function(), call.checkArgumentCount(2, 2));
             case "regexp_replace" -> bindRegexp(call.function(), call.checkArgumentCount(3, 3));
-            default -> bindDateForm(call);
+            default -> NestedForms.bindForm(call.function(), arguments, this).orElseGet(() -> bindDateForm(call));
         };
     }
 
@@ -273,13 +276,17 @@ public record ExpressionBinder(ZoneId timeZone, Instant currentTime, Mode mode) 
                 .toList();
     }
 
+    static void checkArgumentCount(String function, List<Expression> arguments, int min, int max) {
+        if (arguments.size() < min || arguments.size() > max) {
+            throw new CinderException(
+                    ErrorCode.INVALID_QUERY,
+                    "Function '%s' does not accept argumentCount=%d".formatted(function, arguments.size()));
+        }
+    }
+
     private record Invocation(String function, List<Expression> arguments) {
         List<Expression> checkArgumentCount(int min, int max) {
-            if (arguments.size() < min || arguments.size() > max) {
-                throw new CinderException(
-                        ErrorCode.INVALID_QUERY,
-                        "Function '%s' does not accept argumentCount=%d".formatted(function, arguments.size()));
-            }
+            ExpressionBinder.checkArgumentCount(function, arguments, min, max);
             return arguments;
         }
 

@@ -6,7 +6,9 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /// The scalar functions by lower-case name.
 final class FunctionLibrary {
@@ -27,10 +29,19 @@ final class FunctionLibrary {
             addFunction(ChangedFunctions.getCorrectedName(name), defineFunction.apply(true));
         }
 
+        /// Adds a function that only [NestedForms] call, with arguments and a result type of their choice.
+        default void addInternalFunction(String name, Supplier<ScalarFunction.Body> bodyFactory) {
+            addFunction(name, new ScalarFunction(0, 0, _ -> List.of(), _ -> DataType.JSON, bodyFactory));
+        }
+
         default void addFunction(
                 String names, DataType resultType, List<DataType> parameterTypes, ScalarFunction.Body body) {
             addFunction(names, ScalarFunction.of(resultType, parameterTypes, body));
         }
+    }
+
+    static Set<String> listNames() {
+        return FUNCTIONS.keySet();
     }
 
     static ScalarFunction getFunction(String name) {
@@ -53,6 +64,7 @@ final class FunctionLibrary {
         DoubleGuard.registerFunctions(registry);
         RoundingGuard.registerFunctions(registry);
         BooleanText.registerFunctions(registry);
+        NestedForms.registerFunctions(registry);
         return functions.buildOrThrow();
     }
 }

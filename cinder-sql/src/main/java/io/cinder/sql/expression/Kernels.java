@@ -33,6 +33,10 @@ final class Kernels {
         if (call.function().equals("cast") && TypeRules.isString(call.type()) && TypeRules.isString(types.getFirst())) {
             return arguments -> arguments.getVector(0);
         }
+        Optional<Evaluator> nestedKernel = NestedKernels.findKernel(call, meter, work);
+        if (nestedKernel.isPresent()) {
+            return nestedKernel.get();
+        }
         var rowKernel = new RowKernel(call, meter, work);
         LongBinaryOperator operator = LongOperators.findOperator(call);
         if (operator == null) {

@@ -57,7 +57,7 @@ public final class TypeRules {
 
     /// Returns whether equal values of the two types have the same physical form.
     public static boolean hasSameEncoding(DataType left, DataType right) {
-        if (isUnbounded(left) || isUnbounded(right)) {
+        if (isUnbounded(left) || isUnbounded(right) || left.isNested() || right.isNested()) {
             return false;
         }
         if (isExact(left) && isExact(right)) {
@@ -97,6 +97,9 @@ public final class TypeRules {
         }
         if (left.equals(NULL_TYPE)) {
             return right;
+        }
+        if (left.isNested() || right.isNested()) {
+            return NestedCasts.findCommonType(left, right);
         }
         if (isString(left) || isString(right) || isTemporal(left) != isTemporal(right)) {
             return DataType.STRING;
@@ -172,7 +175,31 @@ public final class TypeRules {
         };
     }
 
+    /// Throws for a nested type, whose text has neither the order nor the equality of its values.
+    ///
+    /// @param use names what would compare the values
+    public static void checkComparable(DataType type, String use) {
+        if (type.isNested()) {
+            throw createNestedRefusal(type, use);
+        }
+    }
+
+    private static CinderException createNestedRefusal(DataType type, String use) {
+        return new CinderException(
+                ErrorCode.UNSUPPORTED,
+                "A value of type %s is not supported in %s: %s"
+                        .formatted(
+                                type.kind(),
+                                use,
+                                type.kind() == TypeKind.JSON
+                                        ? "extract a scalar with ->>, get_json_int or CAST"
+                                        : "select an element or a field, or CAST it to STRING"));
+    }
+
     private static void checkNumeric(String operator, DataType type) {
+        if (type.isNested()) {
+            throw createNestedRefusal(type, "'" + operator + "'");
+        }
         if (isTemporal(type)) {
             throw new CinderException(
                     ErrorCode.INVALID_QUERY,

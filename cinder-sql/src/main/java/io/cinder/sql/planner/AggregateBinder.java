@@ -32,11 +32,28 @@ record AggregateBinder(PlanContext context, Scope scope) {
             "grouping",
             GroupConcatSyntax.FUNCTION_NAME);
 
-    private static final Map<String, String> SYNONYMS =
-            Map.of("approx_count_distinct", "ndv", "variance", "var_pop", "stddev", "stddev_pop", "std", "stddev_pop");
+    /// Those that release 0.3.0 lacks.
+    private static final Set<String> ADDED_FUNCTIONS =
+            Set.of("median", "percentile_cont", "percentile_disc", GroupConcatSyntax.ARRAY_FUNCTION_NAME);
+
+    private static final Map<String, String> SYNONYMS = Map.of(
+            "approx_count_distinct",
+            "ndv",
+            "variance",
+            "var_pop",
+            "stddev",
+            "stddev_pop",
+            "std",
+            "stddev_pop",
+            "percentile",
+            "percentile_cont");
 
     static boolean isAggregate(SqlCall call) {
-        return call.getKind() == SqlKind.FILTER || FUNCTIONS.contains(getFunctionName(call));
+        return call.getKind() == SqlKind.FILTER || FUNCTIONS.contains(getFunctionName(call)) || isAdded(call);
+    }
+
+    static boolean isAdded(SqlCall call) {
+        return ADDED_FUNCTIONS.contains(getFunctionName(call));
     }
 
     /// Adds the call to the query that computes it, and returns its column.
@@ -61,7 +78,7 @@ record AggregateBinder(PlanContext context, Scope scope) {
         }
         String name = getFunctionName(node);
         List<SqlNode> operands = node.getOperandList();
-        if (operands.isEmpty() && FUNCTIONS.contains(name)) {
+        if (operands.isEmpty() && isAggregate(node)) {
             throw createError("Aggregate '%s' requires an argument".formatted(name));
         }
         boolean countsRows = name.equals("count") && operands.getFirst() instanceof SqlIdentifier star && star.isStar();

@@ -4,15 +4,20 @@ import static io.cinder.sql.planner.SyntaxNodes.POSITION;
 import static io.cinder.sql.planner.SyntaxNodes.createCall;
 
 import com.google.common.collect.Lists;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TypeKind;
 import io.cinder.sql.expression.DateUnit;
 import io.cinder.sql.expression.Expression.Constant;
 import io.cinder.sql.expression.ExpressionBinder;
+import io.cinder.sql.statement.ColumnParser;
 import io.cinder.sql.statement.Token;
 import io.cinder.sql.statement.TokenCursor;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -34,6 +39,9 @@ record CallParser(TokenCursor tokens, ParseContext context, ScalarParser scalars
         tokens.expect("(");
         SqlNode call = parseArguments(name);
         tokens.expect(")");
+        if (tokens.accept("WITHIN GROUP ( ORDER BY")) {
+            call = parseWithinGroup(name, call);
+        }
         if (tokens.accept("FILTER ( WHERE")) {
             call = createCall(SqlStdOperatorTable.FILTER, call, scalars.parseExpression());
             tokens.expect(")");
@@ -63,12 +71,30 @@ record CallParser(TokenCursor tokens, ParseContext context, ScalarParser scalars
             case "date_add", "adddate" -> parseDateAddition(1);
             case "date_sub", "subdate" -> parseDateAddition(-1);
             case "time_slice" -> parseTimeSlice();
-            case "group_concat" -> GroupConcatSyntax.parseArguments(tokens, context, scalars, parseQuantifier());
+            case "group_concat" -> parseConcatenation(GroupConcatSyntax.FUNCTION_NAME, parseQuantifier());
+            case "array_agg" -> parseConcatenation(GroupConcatSyntax.ARRAY_FUNCTION_NAME, parseQuantifier());
             default ->
                 tokens.accept("*")
                         ? createCall(name, SqlIdentifier.star(POSITION))
                         : createCall(name, parseQuantifier(), tokens.parseList(scalars::parseExpression));
         };
+    }
+
+    private SqlNode parseConcatenation(String function, @Nullable SqlLiteral quantifier) {
+        return createCall(function, quantifier, GroupConcatSyntax.parseArguments(tokens, context, scalars));
+    }
+
+    /// Parses the rest of `PERCENTILE_CONT(fraction) WITHIN GROUP (ORDER BY value)`.
+    private SqlNode parseWithinGroup(String name, SqlNode call) {
+        if (!name.startsWith("percentile_") || !(call instanceof SqlCall fraction) || fraction.operandCount() != 1) {
+            throw new CinderException(
+                    ErrorCode.INVALID_QUERY, "WITHIN GROUP needs PERCENTILE_CONT or PERCENTILE_DISC with one argument");
+        }
+        SqlNode value = scalars.parseExpression();
+        tokens.accept("ASC");
+        tokens.refuse("order ascending, and subtract the fraction from 1", "DESC");
+        tokens.expect(")");
+        return createCall(name, value, fraction.operand(0));
     }
 
     private @Nullable SqlLiteral parseQuantifier() {
@@ -142,6 +168,10 @@ record CallParser(TokenCursor tokens, ParseContext context, ScalarParser scalars
         SqlNode value = scalars.parseExpression();
         tokens.expect(separator);
         Token name = tokens.peekToken();
+        if (Stream.of("JSON", "JSONB", "ARRAY", "MAP", "STRUCT").anyMatch(name::matches)) {
+            return createCall(
+                    SyntaxNodes.CAST, value, context.addConstant(new Constant(null, ColumnParser.parseType(tokens))));
+        }
         if (!tokens.accept("SIGNED INT", "SIGNED INTEGER", "UNSIGNED INT", "UNSIGNED INTEGER")) {
             tokens.parseIdentifier();
         }

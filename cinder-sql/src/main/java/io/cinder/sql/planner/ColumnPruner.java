@@ -67,7 +67,8 @@ final class ColumnPruner {
                     && join.keepsLeft()
                     && Collections.disjoint(neededIds, join.right().getColumnIds()) ->
                 pruneOperator(join.left(), neededIds);
-            case Relation.Join _, Relation.Sort _, Relation.Barrier _ -> narrowInputs(relation, neededIds);
+            case Relation.Join _, Relation.Sort _, Relation.Barrier _, Relation.Unnest _ ->
+                narrowInputs(relation, neededIds);
             case Relation.Window window -> {
                 var pruned = new Relation.Window(window.input(), retainColumns(window.calls(), neededIds));
                 yield pruned.calls().isEmpty()
@@ -142,7 +143,7 @@ final class ColumnPruner {
         return shared.withInputs(List.of(narrowOperator(shared.input(), Set.copyOf(columnIds))));
     }
 
-    /// For operators that hold the rows of their inputs in memory.
+    /// For operators that hold or copy the rows of their inputs.
     private Relation narrowInputs(Relation operator, Set<Integer> neededIds) {
         Set<Integer> inputIds = addReadColumns(operator, neededIds);
         List<Relation> inputs = new ArrayList<>();

@@ -44,6 +44,7 @@ record Decorrelated(Relation relation, List<CorrelationKey> keys) {
                         relation,
                         Relation.mapValues(
                                 window.calls(), call -> partitionCall((Scalar.WindowCall) call, partitionKeys)));
+            case Relation.Unnest step -> step.withInputs(List.of(relation));
             case Relation.Sort sort -> limitEachPartition(context, sort, partitionKeys);
             default ->
                 throw new IllegalArgumentException(

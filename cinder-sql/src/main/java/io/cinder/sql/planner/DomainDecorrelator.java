@@ -2,6 +2,7 @@ package io.cinder.sql.planner;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.DataType;
 import io.cinder.sql.planner.Decorrelated.CorrelationKey;
 import io.cinder.sql.planner.Relation.Aggregate;
 import io.cinder.sql.planner.Relation.Join;
@@ -37,11 +38,24 @@ final class DomainDecorrelator {
         this.context = context;
         SequencedMap<Integer, Scalar> values = new LinkedHashMap<>();
         for (int outerColumnId : outerColumnIds) {
-            var key = new CorrelationKey(
-                    new ColumnReference(outerColumnId), outerColumnId, context.createDomainColumnId(), true);
+            Scalar column = new ColumnReference(outerColumnId);
+            // A nested value cannot be grouped, so the domain has its text.
+            DataType nestedType = ColumnTypes.findType(outerRows, outerColumnId)
+                    .filter(DataType::isNested)
+                    .orElse(null);
+            var key = nestedType == null
+                    ? new CorrelationKey(column, outerColumnId, context.createDomainColumnId(), true)
+                    : new CorrelationKey(
+                            Scalar.createCall("json_string", column),
+                            context.createId(),
+                            context.createDomainColumnId(),
+                            true);
+            Scalar domainColumn = new ColumnReference(key.innerColumnId());
             keys.add(key);
             values.put(key.innerColumnId(), key.outerValue());
-            domainColumns.put(outerColumnId, new ColumnReference(key.innerColumnId()));
+            domainColumns.put(
+                    outerColumnId,
+                    nestedType == null ? domainColumn : ColumnTypes.createCast(domainColumn, nestedType));
         }
         keyColumnIds = List.copyOf(values.keySet());
         domain = Aggregate.of(outerRows, values, new LinkedHashMap<>());

@@ -31,6 +31,7 @@ record FilterPushdown(PlanContext context) {
             case Relation.Project project -> pushBelow(project, project.outputs(), remaining);
             case Relation.Aggregate aggregate
             when aggregate.hasPlainGroups() -> pushBelow(aggregate, aggregate.keys(), remaining);
+            case Relation.Unnest step -> pushBelow(step, Relation.copyColumns(step.getInputColumnIds()), remaining);
             case Join join -> pushIntoJoin(join, remaining);
             case Relation.Barrier barrier -> pushHints(barrier, conditions);
             default -> input;

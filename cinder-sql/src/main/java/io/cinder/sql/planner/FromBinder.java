@@ -47,6 +47,9 @@ record FromBinder(PlanContext context, Scope outer, Scope lateral) {
         if (node instanceof SqlJoin join) {
             return bindJoin(join);
         }
+        if (UnnestBinder.isUnnest(node)) {
+            return new UnnestBinder(context, lateral).bindUnnest((SqlCall) node, new Relation.SingleRow(), false);
+        }
         if (node instanceof SqlCall alias && alias.getKind() == SqlKind.AS) {
             BoundQuery table = bindTable(alias.operand(0));
             List<String> names = QueryBinder.listNames(alias.getOperandList().subList(1, alias.operandCount()));
@@ -104,8 +107,12 @@ record FromBinder(PlanContext context, Scope outer, Scope lateral) {
 
     private Source bindJoin(SqlJoin join) {
         Source left = bindTables(join.getLeft());
-        Source right = new FromBinder(context, outer, lateral.nestTables(left.tables(), left.fields()))
-                .bindTables(join.getRight());
+        Scope rightScope = lateral.nestTables(left.tables(), left.fields());
+        boolean expandsLeft = isExpansion(join);
+        Source right = expandsLeft
+                ? new UnnestBinder(context, rightScope)
+                        .bindUnnest((SqlCall) join.getRight(), left.relation(), join.getJoinType() == JoinType.LEFT)
+                : new FromBinder(context, outer, rightScope).bindTables(join.getRight());
         checkTableNames(left, right);
         List<Scope.Table> tables = concatenate(left.tables(), right.tables());
         if (join.isNatural()) {
@@ -119,7 +126,22 @@ record FromBinder(PlanContext context, Scope outer, Scope lateral) {
         Scalar bound = condition == null
                 ? Scalar.Literal.TRUE
                 : new ScalarBinder(context, outer.nestTables(tables, fields)).bindExpression(condition);
-        return new Source(joinRelations(left, right, join.getJoinType(), bound), tables, fields, List.of());
+        Relation rows = expandsLeft
+                ? new JoinPlanner(context).addFilter(right.relation(), bound)
+                : joinRelations(left, right, join.getJoinType(), bound);
+        return new Source(rows, tables, fields, List.of());
+    }
+
+    /// Returns whether the join is an `UNNEST` of each left row, and then a filter. Any other join with an `UNNEST` is
+    /// planned like one with a `LATERAL` query.
+    private static boolean isExpansion(SqlJoin join) {
+        SqlNode condition = join.getCondition();
+        boolean isAlwaysTrue = condition instanceof SqlLiteral literal && Boolean.TRUE.equals(literal.getValue());
+        return UnnestBinder.isUnnest(join.getRight())
+                && !join.isNatural()
+                && !(condition instanceof SqlNodeList)
+                && !join.getJoinType().generatesNullsOnLeft()
+                && (isAlwaysTrue || !join.getJoinType().generatesNullsOnRight());
     }
 
     private static void checkTableNames(Source left, Source right) {

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 ///     table  := (tables) | {[database.]name [FOR {VERSION | TIME} AS OF value] | [LATERAL] (query)}
 ///               [[AS] alias [(column, ...)]]
 ///
+/// An [UnnestParser] parses table functions and `LATERAL VIEW`.
+///
 /// @param enclosingViews the views that are being expanded, of which the last has `tokens`
 record FromParser(
         TokenCursor tokens,
@@ -68,11 +70,17 @@ record FromParser(
 
     private SqlNode parseJoins(SqlNode firstTable) {
         SqlNode joins = firstTable;
-        while (Stream.of("JOIN", "INNER", "CROSS", "LEFT", "RIGHT", "FULL", "NATURAL")
+        while (Stream.of("JOIN", "INNER", "CROSS", "LEFT", "RIGHT", "FULL", "NATURAL", "LATERAL VIEW")
                 .anyMatch(tokens::isAt)) {
-            joins = parseJoin(joins);
+            joins = tokens.isAt("LATERAL VIEW") ? parseLateralView(joins) : parseJoin(joins);
         }
         return joins;
+    }
+
+    private SqlNode parseLateralView(SqlNode left) {
+        UnnestParser.LateralView view = new UnnestParser(tokens, context, queries, scalars).parseLateralView();
+        JoinType type = view.keepsEmpty() ? JoinType.LEFT : JoinType.INNER;
+        return createJoin(left, false, type, view.table(), SqlLiteral.createBoolean(true, POSITION));
     }
 
     private SqlNode parseJoin(SqlNode left) {
@@ -122,6 +130,10 @@ record FromParser(
     }
 
     private SqlNode parseTable() {
+        var functions = new UnnestParser(tokens, context, queries, scalars);
+        if (functions.isAtFunction()) {
+            return functions.parseFunction();
+        }
         if (tokens.accept("LATERAL (")) {
             SqlNode query = queries.parseQuery();
             tokens.expect(")");

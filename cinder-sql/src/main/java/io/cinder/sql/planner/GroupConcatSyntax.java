@@ -3,14 +3,14 @@ package io.cinder.sql.planner;
 import io.cinder.sql.expression.Expression.Constant;
 import io.cinder.sql.statement.TokenCursor;
 import java.util.List;
-import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
-import org.jspecify.annotations.Nullable;
 
-/// A plan has `GROUP_CONCAT` as an aggregate with plain arguments. The last is a string with one character for the
+/// A plan has `GROUP_CONCAT` and `ARRAY_AGG` as aggregates with plain arguments. The last is a string with one
+/// character for the
 /// role of each other argument.
 public final class GroupConcatSyntax {
     public static final String FUNCTION_NAME = "$group_concat";
+    public static final String ARRAY_FUNCTION_NAME = "$array_agg";
     public static final char SEPARATOR = 's';
     public static final char DESCENDING_KEY = 'd';
     private static final char ASCENDING_KEY = 'a';
@@ -19,8 +19,7 @@ public final class GroupConcatSyntax {
     private GroupConcatSyntax() {}
 
     /// Parses `value [, separator] [ORDER BY key [ASC | DESC], ...] [SEPARATOR separator]`.
-    static SqlNode parseArguments(
-            TokenCursor tokens, ParseContext context, ScalarParser scalars, @Nullable SqlLiteral quantifier) {
+    static List<SqlNode> parseArguments(TokenCursor tokens, ParseContext context, ScalarParser scalars) {
         List<SqlNode> arguments = tokens.parseList(scalars::parseExpression);
         var roles = new StringBuilder().append(VALUE).repeat(SEPARATOR, arguments.size() - 1);
         if (tokens.accept("ORDER BY")) {
@@ -34,6 +33,6 @@ public final class GroupConcatSyntax {
             roles.append(SEPARATOR);
         }
         arguments.add(context.addConstant(Constant.of(roles.toString())));
-        return SyntaxNodes.createCall(FUNCTION_NAME, quantifier, arguments);
+        return arguments;
     }
 }

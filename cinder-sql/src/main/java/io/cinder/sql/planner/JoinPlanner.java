@@ -83,7 +83,7 @@ record JoinPlanner(PlanContext context) {
         return rows.getRelation();
     }
 
-    private Relation addFilter(Relation input, Scalar condition) {
+    Relation addFilter(Relation input, Scalar condition) {
         var rows = new SubqueryPlanner(context, input);
         rows.addFilter(condition);
         return rows.getRelation();

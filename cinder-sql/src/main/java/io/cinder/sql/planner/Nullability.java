@@ -57,8 +57,12 @@ final class Nullability {
                                                 .get(input)
                                                 .get(column))))
                         .forEach(column -> columnIds.add(operation.columnIds().get(column)));
-            case Relation.SingleRow _, Relation.Filter _, Relation.Sort _, Relation.Shared _, Relation.Barrier _ ->
-                inputs.forEach(columnIds::addAll);
+            case Relation.SingleRow _,
+                    Relation.Filter _,
+                    Relation.Sort _,
+                    Relation.Shared _,
+                    Relation.Barrier _,
+                    Relation.Unnest _ -> inputs.forEach(columnIds::addAll);
         }
         return columnIds;
     }

@@ -68,7 +68,8 @@ record OperandParser(TokenCursor tokens, ParseContext context, QueryParser queri
                 List<SqlNode> elements = parseParenthesized();
                 yield elements.size() == 1
                         ? elements.getFirst()
-                        : SqlStdOperatorTable.ROW.createCall(POSITION, elements);
+                        : (word.equals("ROW") ? SyntaxNodes.STRUCT_ROW : SqlStdOperatorTable.ROW)
+                                .createCall(POSITION, elements);
             }
             default -> parseColumnOrCall();
         };

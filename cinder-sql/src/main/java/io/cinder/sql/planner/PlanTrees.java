@@ -27,7 +27,7 @@ final class PlanTrees {
         return count;
     }
 
-    private static List<?> listChildren(Object node) {
+    static List<?> listChildren(Object node) {
         return switch (node) {
             case SqlCall call -> call.getOperandList();
             case SqlNodeList list -> list;

@@ -74,6 +74,17 @@ public sealed interface Relation {
     /// @param calls each is a [Scalar.WindowCall]
     record Window(Relation input, SequencedMap<Integer, Scalar> calls) implements Relation {}
 
+    /// Repeats each row for the elements of its arrays, and appends a column for each array.
+    ///
+    /// @param arrays by the ID of the column with its elements
+    /// @param ordinalColumnId a last column that numbers the elements from 1; null if there is none
+    /// @param keepsEmpty whether a row without elements is returned once, with NULL
+    record Unnest(
+            Relation input,
+            SequencedMap<Integer, Scalar> arrays,
+            @Nullable Integer ordinalColumnId,
+            boolean keepsEmpty) implements Relation {}
+
     /// @param keys each is a column of `input`
     record Sort(Relation input, List<SortKey> keys, long offset, long limit) implements Relation {
         static final long NO_LIMIT = Long.MAX_VALUE;
@@ -122,6 +133,10 @@ public sealed interface Relation {
                 concatenate(step.keys().keySet(), step.calls().keySet());
             case Window window ->
                 concatenate(window.input().getColumnIds(), window.calls().keySet());
+            case Unnest step ->
+                concatenate(
+                        concatenate(step.input().getColumnIds(), step.arrays().keySet()),
+                        step.ordinalColumnId() == null ? List.of() : List.of(step.ordinalColumnId()));
             case SetOperation operation -> operation.columnIds();
             case SingleRow _, Filter _, Join _, Sort _, Shared _, Barrier _ -> getInputColumnIds();
         };
@@ -143,6 +158,7 @@ public sealed interface Relation {
             case Join join -> List.of(join.left(), join.right());
             case Aggregate aggregate -> List.of(aggregate.input());
             case Window window -> List.of(window.input());
+            case Unnest step -> List.of(step.input());
             case Sort sort -> List.of(sort.input());
             case SetOperation operation -> operation.inputs();
             case Shared shared -> List.of(shared.input());
@@ -160,6 +176,7 @@ public sealed interface Relation {
             case Aggregate step ->
                 concatenate(step.keys().values(), step.calls().values());
             case Window window -> List.copyOf(window.calls().values());
+            case Unnest step -> List.copyOf(step.arrays().values());
             case Sort sort -> Lists.transform(sort.keys(), SortKey::value);
         };
     }
@@ -188,6 +205,12 @@ public sealed interface Relation {
                         step.groupingSets(),
                         mapValues(step.calls(), mapping));
             case Window window -> new Window(inputs.getFirst(), mapValues(window.calls(), mapping));
+            case Unnest step ->
+                new Unnest(
+                        inputs.getFirst(),
+                        mapValues(step.arrays(), mapping),
+                        step.ordinalColumnId(),
+                        step.keepsEmpty());
             case Sort sort ->
                 new Sort(
                         inputs.getFirst(),

@@ -117,9 +117,13 @@ record ScalarBinder(PlanContext context, Scope scope) {
                 negateIf(((SqlLikeOperator) call.getOperator()).isNegated(), new Call("like", bindNodes(operands)));
             case PLUS_PREFIX -> bindNode(operands.getFirst());
             case MINUS_PREFIX -> createCall("-", ZERO, bindNode(operands.getFirst()));
-            case ROW ->
-                throw createError(
-                        "A list in parentheses can only be an operand of IN, or be compared with another by =, <> or <=>");
+            case ROW -> {
+                if (!call.getOperator().equals(SyntaxNodes.STRUCT_ROW)) {
+                    throw createError(
+                            "A list in parentheses can only be an operand of IN, or be compared with another by =, <> or <=>");
+                }
+                yield bindFunction(call);
+            }
             case OVER -> new WindowBinder(context, scope).bindWindowCall(call);
             default ->
                 AggregateBinder.isAggregate(call)
@@ -132,6 +136,10 @@ record ScalarBinder(PlanContext context, Scope scope) {
         String name = getFunctionName(call);
         if (name.equals(SyntaxNodes.CONSTANT)) {
             return new Scalar.Parameter(call.<SqlLiteral>operand(0).intValue(true));
+        }
+        if (name.equals("unnest") || name.equals("explode")) {
+            throw createError("%s is allowed only in FROM, as in: FROM receipts, UNNEST(lines) AS t(line)"
+                    .formatted(name.toUpperCase(Locale.ROOT)));
         }
         if (WindowBinder.requiresWindow(name)) {
             throw createError("Function '%s' requires an OVER clause".formatted(name));

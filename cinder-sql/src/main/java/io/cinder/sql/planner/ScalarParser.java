@@ -30,6 +30,7 @@ import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 ///     + -
 ///     * / % DIV MOD
 ///     unary + -
+///     [] . -> ->>
 final class ScalarParser {
     /// Each symbol precedes its prefixes.
     private static final List<Map.Entry<String, SqlOperator>> COMPARISONS = List.of(
@@ -50,11 +51,13 @@ final class ScalarParser {
     private final TokenCursor tokens;
     private final ParseContext context;
     private final OperandParser operands;
+    private final NestedSyntax nested;
 
     ScalarParser(TokenCursor tokens, ParseContext context, QueryParser queries) {
         this.tokens = tokens;
         this.context = context;
         operands = new OperandParser(tokens, context, queries, this);
+        nested = new NestedSyntax(tokens, context, this);
     }
 
     static OptionalLong findInteger(Token token) {
@@ -244,6 +247,10 @@ final class ScalarParser {
         }
         return tokens.accept("+")
                 ? createCall(SqlStdOperatorTable.UNARY_PLUS, parseSignedOperand())
-                : operands.parseOperand();
+                : nested.parsePostfixOperators(parseOperand());
+    }
+
+    SqlNode parseOperand() {
+        return nested.isAtLiteral() ? nested.parseLiteral() : operands.parseOperand();
     }
 }

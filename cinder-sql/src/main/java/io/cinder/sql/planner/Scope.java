@@ -2,6 +2,9 @@ package io.cinder.sql.planner;
 
 import static io.cinder.sql.planner.PlanContext.createError;
 
+import io.cinder.core.error.CinderException;
+import io.cinder.sql.expression.Expression;
+import io.cinder.sql.expression.NestedForms;
 import io.cinder.sql.planner.BoundQuery.Field;
 import io.cinder.sql.planner.BoundQuery.Item;
 import java.util.List;
@@ -26,6 +29,9 @@ record Scope(
         List<Item> aliases,
         IntPredicate prefersColumn,
         @Nullable SelectCalls calls) {
+
+    /// A database, a table and a column.
+    private static final int MAX_COLUMN_NAME_LENGTH = 3;
 
     static final Scope EMPTY = new Scope(null, Map.of(), List.of(), List.of(), List.of(), _ -> true, null);
 
@@ -71,29 +77,45 @@ record Scope(
                 .or(() -> Optional.ofNullable(calls));
     }
 
-    /// @param name a column or an alias, after any qualifier
+    /// @param name a column or an alias, after any qualifier and before any fields
     Scalar resolveName(List<String> name) {
-        List<String> qualifier = name.subList(0, name.size() - 1);
-        String columnName = name.getLast();
+        for (int length = Math.min(name.size(), MAX_COLUMN_NAME_LENGTH); length > 0; length--) {
+            Optional<Scalar> column = findColumn(name.subList(0, length - 1), name.get(length - 1));
+            if (column.isPresent()) {
+                Scalar value = column.get();
+                for (String field : name.subList(length, name.size())) {
+                    value = Scalar.createCall(
+                            NestedForms.FIELD, value, new Scalar.Literal(Expression.Constant.of(field)));
+                }
+                return value;
+            }
+        }
+        throw createNameError(name);
+    }
+
+    private Optional<Scalar> findColumn(List<String> qualifier, String columnName) {
         return streamScopes()
                 .flatMap(scope -> (qualifier.isEmpty()
                                 ? scope.findValue(columnName)
                                 : findField(scope.listTableFields(qualifier), columnName)
                                         .map(Field::getValue))
                         .stream())
-                .findFirst()
-                .orElseThrow(() -> {
-                    if (qualifier.isEmpty()) {
-                        return createError("Column '%s' not found in any table".formatted(columnName));
-                    }
-                    String tableName = String.join(".", qualifier);
-                    return createError(
-                            streamScopes()
-                                            .allMatch(scope -> scope.listTableFields(qualifier)
-                                                    .isEmpty())
-                                    ? "Table '%s' not found".formatted(tableName)
-                                    : "Column '%s' not found in table '%s'".formatted(columnName, tableName));
-                });
+                .findFirst();
+    }
+
+    private CinderException createNameError(List<String> name) {
+        if (name.size() == 1) {
+            return createError("Column '%s' not found in any table".formatted(name.getFirst()));
+        }
+        for (int length = Math.min(name.size(), MAX_COLUMN_NAME_LENGTH) - 1; length > 0; length--) {
+            List<String> qualifier = name.subList(0, length);
+            if (streamScopes()
+                    .anyMatch(scope -> !scope.listTableFields(qualifier).isEmpty())) {
+                return createError(
+                        "Column '%s' not found in table '%s'".formatted(name.get(length), String.join(".", qualifier)));
+            }
+        }
+        return createError("Table '%s' not found".formatted(String.join(".", name.subList(0, name.size() - 1))));
     }
 
     /// Returns the columns of `*`, or of `qualifier.*`.

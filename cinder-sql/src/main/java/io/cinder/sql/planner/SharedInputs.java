@@ -6,7 +6,7 @@ import java.util.Set;
 final class SharedInputs {
 
     /// The results of these do not depend on the order of the rows.
-    private static final Set<String> STABLE_AGGREGATES = Set.of("count", "min", "max", "grouping");
+    private static final Set<String> STABLE_AGGREGATES = Set.of("count", "min", "max", "any_value", "grouping");
 
     private SharedInputs() {}
 

@@ -156,7 +156,7 @@ final class SubqueryPlanner {
         Set<Integer> usedColumnIds = value.findColumnIds();
         for (int columnId : subquery.getColumnIds()) {
             if (usedColumnIds.contains(columnId)) {
-                columns.put(columnId, addColumn(calls, createAggregate("min", new ColumnReference(columnId))));
+                columns.put(columnId, addColumn(calls, createAggregate("any_value", new ColumnReference(columnId))));
             }
         }
         Scalar hasRow = createCall(ScalarSubqueries.HAS_SINGLE_ROW, addColumn(calls, createAggregate("count")));

@@ -11,6 +11,7 @@ import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlSelectKeyword;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
+import org.apache.calcite.sql.fun.SqlRowOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,12 @@ final class SyntaxNodes {
 
     /// `$view(query, index)` is one of [ParsedQuery#views]. Its query cannot read the queries around it.
     static final String VIEW = "$view";
+
+    /// `$unnest(numbering, array, ...)` is a table; see [UnnestParser].
+    static final String UNNEST = "$unnest";
+
+    /// `ROW(a, b)`. It is a list like `(a, b)` where that is allowed, and otherwise a STRUCT.
+    static final SqlOperator STRUCT_ROW = new SqlRowOperator("struct");
 
     /// `$missing_column(message)` stands for a column that a view has lost. It fails a query that reads it.
     static final String MISSING_COLUMN = "$missing_column";

@@ -33,7 +33,7 @@ public final class ColumnParser {
     /// Parses `name type [[NOT] NULL] [DEFAULT value]`, with the attributes in either order. The default is returned
     /// as written; the caller validates it, because its meaning depends on the table's time zone.
     public static Column parseColumn(TokenCursor tokens, int columnId) {
-        return parseAttributes(tokens, columnId, parseName(tokens));
+        return parseAttributes(tokens, columnId, parseName(tokens), parseType(tokens));
     }
 
     static String parseName(TokenCursor tokens) {
@@ -47,8 +47,7 @@ public final class ColumnParser {
         return name;
     }
 
-    private static Column parseAttributes(TokenCursor tokens, int columnId, String name) {
-        DataType type = parseType(tokens);
+    static Column parseAttributes(TokenCursor tokens, int columnId, String name, DataType type) {
         boolean notNull = parseNotNull(tokens);
         boolean defaultsToNull = tokens.accept("DEFAULT NULL");
         String defaultValue = null;

@@ -57,6 +57,12 @@ public record CreateTableAsStatement(
 
     /// An empty string has a length of 0, which no column can have.
     private static DataType selectStoredType(DataType type) {
+        if (!type.fields().isEmpty()) {
+            List<DataType.Field> fields = type.fields().stream()
+                    .map(field -> new DataType.Field(field.name(), selectStoredType(field.type())))
+                    .toList();
+            return new DataType(type.kind(), type.precision(), type.scale(), fields);
+        }
         return type.getPhysicalType() == PhysicalType.STRING && type.precision() == 0 ? DataType.STRING : type;
     }
 }

@@ -3,6 +3,7 @@ package io.cinder.sql.statement;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -145,11 +146,10 @@ public final class DdlParser {
     }
 
     private static DdlStatement.ColumnChange parseModifiedColumn(TokenCursor tokens) {
-        // The attributes follow the name, the type and its one or two parameters.
-        Token afterType = tokens.peekToken(
-                !tokens.peekToken(2).matches("(") ? 2 : tokens.peekToken(4).matches(",") ? 7 : 5);
-        boolean hasAttributes = Stream.of("NULL", "NOT", "DEFAULT").anyMatch(afterType::matches);
-        Column column = ColumnParser.parseColumn(tokens, 0);
+        String name = ColumnParser.parseName(tokens);
+        DataType type = ColumnParser.parseType(tokens);
+        boolean hasAttributes = Stream.of("NULL", "NOT", "DEFAULT").anyMatch(tokens::isAt);
+        Column column = ColumnParser.parseAttributes(tokens, 0, name, type);
         return new DdlStatement.ModifyColumn(
                 column, hasAttributes, tokens.accept("COMMENT") ? tokens.parseString() : null);
     }

@@ -216,7 +216,7 @@ public final class TokenCursor {
     }
 
     /// Consumes an expression and returns its source text. It ends before the first comma, closing parenthesis or one
-    /// of `terminatorPhrases` that is outside its own parentheses.
+    /// of `terminatorPhrases` that is outside its own parentheses and brackets.
     public String parseExpressionText(String... terminatorPhrases) {
         int startIndex = index;
         int depth = 0;
@@ -226,9 +226,9 @@ public final class TokenCursor {
                 break;
             }
             Token token = takeToken();
-            if (token.matches("(")) {
+            if (token.matches("(") || token.matches("[") || token.matches("{")) {
                 depth++;
-            } else if (token.matches(")")) {
+            } else if (token.matches(")") || token.matches("]") || token.matches("}")) {
                 depth--;
             }
         }
