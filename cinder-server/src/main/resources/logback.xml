@@ -11,6 +11,9 @@
   <logger name="io.microraft" level="ERROR"/>
   <!-- It logs an error each time that LimitingDeserializer ends a poll. -->
   <logger name="org.apache.kafka.clients.consumer.internals.CompletedFetch" level="OFF"/>
+  <!-- They warn on every retry while a topic or a broker is missing. A routine load logs that once, and shows it. -->
+  <logger name="org.apache.kafka.clients.consumer.internals.FetchCollector" level="ERROR"/>
+  <logger name="org.apache.kafka.clients.NetworkClient" level="ERROR"/>
   <root level="INFO">
     <appender-ref ref="stderr"/>
   </root>

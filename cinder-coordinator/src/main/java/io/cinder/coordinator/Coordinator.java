@@ -133,7 +133,7 @@ public final class Coordinator {
                 request -> CompletableFuture.completedFuture(getLeaderTerm().pollRoutineTasks(request)));
         rpc.registerHandler(
                 ListRoutineTasks.class,
-                _ -> CompletableFuture.completedFuture(getLeaderTerm().listRoutineTasks()));
+                request -> CompletableFuture.completedFuture(getLeaderTerm().listRoutineTasks(request)));
         rpc.registerHandler(
                 Heartbeat.class,
                 heartbeat -> CompletableFuture.completedFuture(getLeaderTerm().recordHeartbeat(heartbeat, null)));

@@ -132,7 +132,8 @@ final class LeaderTerm {
                 state.fileLoads());
         state.backups().registerDrivers(fileLoadScheduler);
         this.startLogTimeMillis = batcher.getLogTimeMillis();
-        this.routineTasks = new TaskAssigner(state.routineLoads(), state.nodes(), batcher.getLogTimeMillis());
+        this.routineTasks =
+                new TaskAssigner(state.routineLoads(), state.nodes(), context::getSlowdown, batcher.getLogTimeMillis());
     }
 
     void startTasks() {
@@ -281,8 +282,8 @@ final class LeaderTerm {
         return routineTasks.handlePoll(request, batcher.getLogTimeMillis());
     }
 
-    ListRoutineTasks.Response listRoutineTasks() {
-        return routineTasks.listTasks();
+    ListRoutineTasks.Response listRoutineTasks(ListRoutineTasks request) {
+        return routineTasks.listTasks(request);
     }
 
     private ReplicaCompleteness assessReplicas() {

@@ -83,6 +83,8 @@ final class ScriptedNode {
                 .call(fixture.group.getAddresses().getLast(), request, CoordinatorFixture.TIMEOUT);
     }
 
+    int taskDelayMicros;
+
     Heartbeat createHeartbeat(long baseSequenceNumber) {
         long logIndex = Math.min(maxReportedIndex, fixture.group.getLastIndex());
         List<Heartbeat.ReplicaGap> changed = gaps.entrySet().stream()
@@ -104,7 +106,7 @@ final class ScriptedNode {
                 refusesLoads,
                 reclaimableBytes,
                 refusesCopies,
-                /* taskDelayMicros= */ 0);
+                taskDelayMicros);
     }
 
     private void sendHeartbeats() {

@@ -6,6 +6,7 @@ import io.cinder.core.runtime.system.ThreadPriority;
 import io.cinder.format.NativeCodec;
 import io.cinder.load.Loader;
 import io.cinder.load.file.FileSource;
+import io.cinder.load.kafka.AdminPool;
 import io.cinder.load.kafka.KafkaEventLog;
 import io.cinder.load.kafka.KafkaSettings;
 import io.cinder.load.kafka.LargeRecordBudget;
@@ -112,6 +113,7 @@ public final class NodeServer {
     private final Loader loader;
     private final PropertyCipher cipher;
     private final LargeRecordBudget largeRecordBudget;
+    private final AdminPool kafkaAdmins = new AdminPool();
     private final FileSource.Factory fileSources;
     private final PushService pushes;
     private final StorageService storage;
@@ -272,7 +274,8 @@ public final class NodeServer {
                 KafkaSettings.applyNodeRack(spec, options.getRack()),
                 cipher::decryptValues,
                 process.environment.scheduler(),
-                largeRecordBudget);
+                largeRecordBudget,
+                kafkaAdmins);
     }
 
     private void registerRoutes(Router router, StatementService statements) throws IOException {

@@ -10,8 +10,11 @@ import io.cinder.tools.support.TaskGroup;
 import io.cinder.tools.support.Waits;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 
 /// Appends sales to this client's topic, and records when its routine load has made them visible. Thread-safe.
@@ -25,6 +28,9 @@ final class EventProducer implements AutoCloseable {
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(5);
 
+    /// Polls overlap, so that one slow node's answer does not count as the delay of every record.
+    private static final int MAX_RUNNING_POLL_COUNT = 20;
+
     private final ClientContext context;
     private final String table;
     private final int partitionCount;
@@ -32,11 +38,18 @@ final class EventProducer implements AutoCloseable {
     private final SalesGenerator generator;
     private final Queue<PendingAppend> pendingAppends = new ConcurrentLinkedQueue<>();
     private final TaskGroup poller = new TaskGroup();
+    private final TaskGroup polls = new TaskGroup();
+    private final Semaphore pollPermits = new Semaphore(MAX_RUNNING_POLL_COUNT);
     private SalesTotal sentTotal = SalesTotal.ZERO;
     private long appendCount;
     private volatile boolean isClosed;
 
-    private record PendingAppend(long scheduledNanos, int sizeBytes, int partition, long nextOffset) {}
+    private record PendingAppend(
+            long scheduledNanos,
+            int sizeBytes,
+            int partition,
+            long nextOffset,
+            CompletableFuture<Long> appendedNanos) {}
 
     EventProducer(ClientContext context, SalesTable.Shape shape, String brokers, int partitionCount) {
         this.context = context;
@@ -47,7 +60,9 @@ final class EventProducer implements AutoCloseable {
         feed = new KafkaFeed(brokers, partitionCount, database.getClient(), database.getName(), table);
         generator = SalesGenerator.createForDay(~context.start().seed(), APPEND_BYTES, 1, context.getDay());
         poller.startTask(() -> Waits.pollCondition(Duration.ofNanos(Long.MAX_VALUE), () -> {
-            recordVisibleAppends();
+            if (!pendingAppends.isEmpty() && pollPermits.tryAcquire()) {
+                polls.startTask(this::recordVisibleAppends);
+            }
             return isClosed;
         }));
     }
@@ -56,6 +71,7 @@ final class EventProducer implements AutoCloseable {
         int partition = ThreadLocalRandom.current().nextInt(partitionCount);
         try (SalesBatch batch = generator.generateBatch(appendCount++)) {
             ByteBuffer body = batch.getBody();
+            var appendedNanos = new CompletableFuture<Long>();
             while (body.hasRemaining()) {
                 int endPosition = Math.min(body.position() + MIN_RECORD_BYTES, body.limit());
                 while (body.get(endPosition - 1) != '\n') {
@@ -63,23 +79,27 @@ final class EventProducer implements AutoCloseable {
                 }
                 byte[] record = new byte[endPosition - body.position()];
                 body.get(record);
-                feed.sendRecord(partition, record);
+                feed.sendRecord(
+                        partition,
+                        record,
+                        body.hasRemaining() ? null : (_, _) -> appendedNanos.complete(System.nanoTime()));
             }
             sentTotal = sentTotal.plus(batch.getTotal());
-            pendingAppends.add(
-                    new PendingAppend(scheduledNanos, body.limit(), partition, feed.getSentCounts()[partition]));
+            pendingAppends.add(new PendingAppend(
+                    scheduledNanos, body.limit(), partition, feed.getSentCounts()[partition], appendedNanos));
         }
     }
 
     @Override
     public synchronized void close() {
         try (feed;
+                polls;
                 poller) {
             try {
                 Waits.waitUntil(
                         "the routine load has caught up",
                         DRAIN_TIMEOUT,
-                        () -> pendingAppends.isEmpty() || poller.hasFailed());
+                        () -> pendingAppends.isEmpty() || polls.hasFailed());
             } finally {
                 isClosed = true;
             }
@@ -93,18 +113,19 @@ final class EventProducer implements AutoCloseable {
     }
 
     private void recordVisibleAppends() {
-        if (pendingAppends.isEmpty()) {
-            return;
-        }
+        long pollNanos = System.nanoTime();
         long[] offsets = feed.readNextOffsets();
+        long visibleNanos = System.nanoTime();
+        pollPermits.release();
         RunLog log = context.log();
-        long visibleMicros = log.toMicros(System.nanoTime());
-        for (var appends = pendingAppends.iterator(); appends.hasNext(); ) {
-            PendingAppend append = appends.next();
-            if (offsets[append.partition()] >= append.nextOffset()) {
-                log.appendEvent(
-                        new RunEvent.Append(log.toMicros(append.scheduledNanos()), visibleMicros, append.sizeBytes()));
-                appends.remove();
+        for (PendingAppend append : List.copyOf(pendingAppends)) {
+            if (offsets[append.partition()] >= append.nextOffset() && pendingAppends.remove(append)) {
+                log.appendEvent(new RunEvent.Append(
+                        log.toMicros(append.scheduledNanos()),
+                        log.toMicros(visibleNanos),
+                        append.sizeBytes(),
+                        log.toMicros(Math.min(append.appendedNanos().getNow(visibleNanos), visibleNanos)),
+                        log.toMicros(pollNanos)));
             }
         }
     }

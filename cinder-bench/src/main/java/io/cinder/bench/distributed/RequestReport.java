@@ -153,7 +153,21 @@ final class RequestReport {
                         selected,
                         append -> (append.visibleMicros() - append.scheduledMicros()) / 1e3,
                         50,
-                        99));
+                        99)
+                .addPercentiles(
+                        "produce",
+                        selected,
+                        append -> (append.appendedMicros() - append.scheduledMicros()) / 1e3,
+                        50,
+                        99)
+                .addPercentiles(
+                        "afterProduce",
+                        selected,
+                        append -> (append.visibleMicros() - append.appendedMicros()) / 1e3,
+                        50,
+                        99)
+                .addPercentiles(
+                        "lastPoll", selected, append -> (append.visibleMicros() - append.pollMicros()) / 1e3, 50, 99));
     }
 
     private static Row describeFileLoad(List<FileProgress> samples) {

@@ -102,7 +102,11 @@ sealed interface RunEvent {
     }
 
     /// Records for the event log, until the routine load's offsets covered them.
-    record Append(long scheduledMicros, long visibleMicros, int sizeBytes) implements RunEvent {}
+    ///
+    /// @param appendedMicros when the broker acknowledged the last one, or `visibleMicros` if that came first
+    /// @param pollMicros the start of the poll whose answer arrived at `visibleMicros`
+    record Append(long scheduledMicros, long visibleMicros, int sizeBytes, long appendedMicros, long pollMicros)
+            implements RunEvent {}
 
     /// @param details the column `JobDetails` of `SHOW LOAD`
     record FileProgress(String name, double elapsedSeconds, String state, int percent, JsonNode details)

@@ -1,9 +1,6 @@
 package io.cinder.bench.workload;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.cinder.client.CinderClient;
-import io.cinder.client.SqlResult;
-import io.cinder.tools.support.JsonText;
 import io.cinder.tools.support.Waits;
 import java.time.Duration;
 import java.util.List;
@@ -15,10 +12,12 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 
 /// A temporary topic, its producer, and the routine load that consumes it into a table. Thread-safe.
 public final class KafkaFeed implements AutoCloseable {
@@ -51,6 +50,11 @@ public final class KafkaFeed implements AutoCloseable {
                         brokers,
                         "batch.size",
                         256 << 10,
+                        // With one request in flight, these bound the bytes per round trip.
+                        "max.request.size",
+                        8 << 20,
+                        "send.buffer.bytes",
+                        -1,
                         "max.in.flight.requests.per.connection",
                         1),
                 new ByteArraySerializer(),
@@ -74,9 +78,14 @@ public final class KafkaFeed implements AutoCloseable {
                 .join();
     }
 
-    public synchronized void sendRecord(int partition, byte[] value) {
+    public void sendRecord(int partition, byte[] value) {
+        sendRecord(partition, value, null);
+    }
+
+    /// @param onAppended runs when the broker has answered
+    public synchronized void sendRecord(int partition, byte[] value, @Nullable Callback onAppended) {
         // A record that cannot be delivered shows as an offset that is never loaded.
-        var _ = producer.send(new ProducerRecord<>(topic, partition, null, value));
+        var _ = producer.send(new ProducerRecord<>(topic, partition, null, value), onAppended);
         sentCounts[partition]++;
     }
 
@@ -95,14 +104,8 @@ public final class KafkaFeed implements AutoCloseable {
 
     /// Returns the stored offset of each partition.
     public long[] readNextOffsets() {
-        SqlResult result = client.executeQuery(database, "SHOW ROUTINE LOAD FOR " + jobName);
-        int columnIndex =
-                result.columns().stream().map(SqlResult.Field::name).toList().indexOf("NextOffsets");
-        JsonNode offsets =
-                JsonText.parseValue(String.valueOf(result.rows().getFirst().get(columnIndex)), JsonNode.class);
-        return IntStream.range(0, sentCounts.length)
-                .mapToLong(partition ->
-                        offsets.required(Integer.toString(partition)).asLong())
+        return client.executeQuery(database, "SHOW ROUTINE LOAD OFFSETS FOR " + jobName).rows().stream()
+                .mapToLong(row -> Long.parseLong(String.valueOf(row.getLast())))
                 .toArray();
     }
 
@@ -122,8 +125,11 @@ public final class KafkaFeed implements AutoCloseable {
     public void close() {
         try (admin;
                 producer) {
-            admin.deleteTopics(List.of(topic));
-            client.executeStatement(database, "STOP ROUTINE LOAD FOR " + jobName);
+            try {
+                client.executeStatement(database, "STOP ROUTINE LOAD FOR " + jobName);
+            } finally {
+                admin.deleteTopics(List.of(topic));
+            }
         }
     }
 }

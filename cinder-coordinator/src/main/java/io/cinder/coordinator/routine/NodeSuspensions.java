@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/// Keeps the partitions of one job from the nodes on which its tasks fail. Confined to the event loop.
+/// Keeps the partitions of one job from the nodes on which its tasks fail, and from slow nodes on which they are late.
+/// Confined to the event loop.
 ///
 /// Only a task shows whether a node reaches the brokers and the replicas, so a suspension ends by itself. Each
 /// repeated one is twice as long.
@@ -29,13 +30,7 @@ final class NodeSuspensions {
             lastError = null;
         } else if (report.stalledMillis() >= MIN_STALL_MILLIS) {
             lastError = report.lastError();
-            if (nowMillis >= ignoredUntilMillis && !isSuspended(nodeId, nowMillis)) {
-                Suspension previous = suspensionsByNode.get(nodeId);
-                long durationMillis = previous == null || nowMillis - previous.endMillis() > MAX_DURATION_MILLIS
-                        ? MIN_DURATION_MILLIS
-                        : Math.min(2 * previous.durationMillis(), MAX_DURATION_MILLIS);
-                suspensionsByNode.put(nodeId, new Suspension(nowMillis + durationMillis, durationMillis));
-            }
+            suspendNode(nodeId, nowMillis);
         }
     }
 
@@ -56,6 +51,16 @@ final class NodeSuspensions {
     @Nullable
     String getLastError() {
         return lastError;
+    }
+
+    void suspendNode(NodeId nodeId, long nowMillis) {
+        if (nowMillis >= ignoredUntilMillis && !isSuspended(nodeId, nowMillis)) {
+            Suspension previous = suspensionsByNode.get(nodeId);
+            long durationMillis = previous == null || nowMillis - previous.endMillis() > MAX_DURATION_MILLIS
+                    ? MIN_DURATION_MILLIS
+                    : Math.min(2 * previous.durationMillis(), MAX_DURATION_MILLIS);
+            suspensionsByNode.put(nodeId, new Suspension(nowMillis + durationMillis, durationMillis));
+        }
     }
 
     private boolean isSuspended(NodeId nodeId, long nowMillis) {

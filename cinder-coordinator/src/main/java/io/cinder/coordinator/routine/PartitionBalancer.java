@@ -1,7 +1,10 @@
 package io.cinder.coordinator.routine;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import io.cinder.core.id.NodeId;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,14 +14,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /// Spreads the partitions of one job over nodes by their record rates, with few moves. Confined to the event
 /// loop.
 final class PartitionBalancer {
-    /// A move restarts two consumers, so smaller imbalances are left alone.
-    private static final double MAX_LOAD_OVER_MEAN = 1.25;
+    /// What a node's report says about its current partitions.
+    enum TaskState {
+        /// It can take another partition.
+        IN_TIME,
+        LATE,
+        UNKNOWN
+    }
 
     private final Map<Integer, NodeId> ownersByPartition = new TreeMap<>();
     private final Map<Integer, Long> weightsByPartition = new HashMap<>();
@@ -28,9 +36,22 @@ final class PartitionBalancer {
         return List.copyOf(Maps.filterValues(ownersByPartition, nodeId::equals).keySet());
     }
 
-    /// Keeps a node on the partitions that an earlier leader gave it.
-    void adoptPartitions(NodeId nodeId, List<Integer> partitions) {
+    Map<NodeId, List<Integer>> groupPartitions() {
+        Map<NodeId, List<Integer>> partitionsByNode = new LinkedHashMap<>();
+        ownersByPartition.forEach((partition, nodeId) ->
+                partitionsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(partition));
+        return partitionsByNode;
+    }
+
+    int getPartitionCount() {
+        return ownersByPartition.size();
+    }
+
+    /// Keeps a node on the partitions that an earlier leader gave it, and returns whether one had no owner.
+    boolean adoptPartitions(NodeId nodeId, List<Integer> partitions) {
+        int previousCount = ownersByPartition.size();
         partitions.forEach(partition -> ownersByPartition.putIfAbsent(partition, nodeId));
+        return ownersByPartition.size() > previousCount;
     }
 
     /// Weighs each partition by its records since the previous sample.
@@ -40,12 +61,15 @@ final class PartitionBalancer {
         sampledOffsets = offsets;
     }
 
-    /// Gives every partition an owner, and then moves at most one to even the load.
+    /// Gives every partition an owner, and then moves at most one: to a node without any, or from a late task to one
+    /// that is in time. A move restarts two consumers, so any other imbalance is left alone.
     ///
     /// @param candidates the responsive nodes, in order of preference for a new task
-    /// @param hasSpareCapacity whether the task of a node keeps up, so that a move would only delay records
     void assignPartitions(
-            Set<Integer> partitions, List<NodeId> candidates, int maxTaskCount, Predicate<NodeId> hasSpareCapacity) {
+            Set<Integer> partitions,
+            List<NodeId> candidates,
+            int maxTaskCount,
+            Function<NodeId, TaskState> taskStates) {
         Set<NodeId> currentOwners = new HashSet<>(ownersByPartition.values());
         Map<NodeId, Long> loadsByNode = new LinkedHashMap<>();
         Stream.concat(candidates.stream().filter(currentOwners::contains), candidates.stream())
@@ -66,26 +90,35 @@ final class PartitionBalancer {
                 loadsByNode.merge(lightest, getWeight(partition), Long::sum);
             }
         }
-        reduceSkew(loadsByNode, hasSpareCapacity);
+        reduceSkew(loadsByNode, taskStates);
     }
 
-    private void reduceSkew(Map<NodeId, Long> loadsByNode, Predicate<NodeId> hasSpareCapacity) {
-        Map.Entry<NodeId, Long> lightest = Collections.min(loadsByNode.entrySet(), Map.Entry.comparingByValue());
-        Map.Entry<NodeId, Long> heaviest = Collections.max(loadsByNode.entrySet(), Map.Entry.comparingByValue());
-        double meanLoad = loadsByNode.values().stream()
-                .mapToLong(Long::longValue)
-                .average()
-                .orElseThrow();
-        if (lightest.getValue() > 0
-                && (heaviest.getValue() <= MAX_LOAD_OVER_MEAN * meanLoad || hasSpareCapacity.test(heaviest.getKey()))) {
+    private void reduceSkew(Map<NodeId, Long> loadsByNode, Function<NodeId, TaskState> taskStates) {
+        Comparator<NodeId> byLoad = Comparator.comparing(nodeId -> requireNonNull(loadsByNode.get(nodeId)));
+        Map<NodeId, List<Integer>> partitionsByNode = groupPartitions();
+        NodeId target = loadsByNode.keySet().stream()
+                .filter(nodeId ->
+                        !partitionsByNode.containsKey(nodeId) || taskStates.apply(nodeId) == TaskState.IN_TIME)
+                .min(byLoad)
+                .orElse(null);
+        if (target == null) {
             return;
         }
-        // Only a partition lighter than the gap narrows it, so moves end unless the weights change.
-        long gap = heaviest.getValue() - lightest.getValue();
-        getPartitions(heaviest.getKey()).stream()
-                .filter(partition -> getWeight(partition) < gap)
-                .min(Comparator.comparingLong(partition -> Math.abs(gap - 2 * getWeight(partition))))
-                .ifPresent(partition -> ownersByPartition.put(partition, lightest.getKey()));
+        partitionsByNode.entrySet().stream()
+                .filter(task -> task.getValue().size() > 1)
+                .map(Map.Entry::getKey)
+                .filter(nodeId -> !partitionsByNode.containsKey(target) || taskStates.apply(nodeId) == TaskState.LATE)
+                .max(byLoad)
+                .ifPresent(source -> {
+                    // Weights count loaded records, so a late task can seem the lighter one. It then loses its lightest
+                    // partition.
+                    long gap = requireNonNull(loadsByNode.get(source)) - requireNonNull(loadsByNode.get(target));
+                    ownersByPartition.put(
+                            Collections.min(
+                                    getPartitions(source),
+                                    Comparator.comparingLong(partition -> Math.abs(gap - 2 * getWeight(partition)))),
+                            target);
+                });
     }
 
     private long getWeight(int partition) {

@@ -17,6 +17,7 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.routine.CommitRoutineBatch;
@@ -37,8 +38,10 @@ import java.util.stream.Stream;
 
 /// The replicated routine loads: their records, their reads and their removal. Confined to the event loop.
 public final class RoutineLoadJobs {
-    /// Each job costs threads and broker connections on up to `maxTaskCount` nodes.
-    private static final int MAX_ACTIVE_JOB_COUNT = 100;
+    /// Each job with records costs a thread and broker connections on up to `maxTaskCount` nodes.
+    private static final int MAX_ACTIVE_JOB_COUNT = 1_000;
+
+    private static final int MAX_ACTIVE_JOB_COUNT_OF_LEVEL_3 = 100;
     /// Stopped jobs stay only for `SHOW ALL ROUTINE LOAD`.
     private static final int MAX_STOPPED_JOB_COUNT = 100;
 
@@ -87,10 +90,13 @@ public final class RoutineLoadJobs {
     }
 
     public void checkCapacity(int addedJobCount) {
-        if (streamActiveJobs().count() + addedJobCount > MAX_ACTIVE_JOB_COUNT) {
+        int maxJobCount = Feature.ROUTINE_LOAD_COUNT.isEnabled(store.getFeatureLevel())
+                ? MAX_ACTIVE_JOB_COUNT
+                : MAX_ACTIVE_JOB_COUNT_OF_LEVEL_3;
+        if (streamActiveJobs().count() + addedJobCount > maxJobCount) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "The cluster would exceed the maximum of %d routine loads".formatted(MAX_ACTIVE_JOB_COUNT));
+                    "The cluster would exceed the maximum of %d routine loads".formatted(maxJobCount));
         }
     }
 
@@ -233,6 +239,7 @@ public final class RoutineLoadJobs {
 
     private ListRoutineLoads.Response listJobs(ListRoutineLoads read) {
         return new ListRoutineLoads.Response(jobsById.values().stream()
+                .filter(job -> read.jobName() == null || job.name().equalsIgnoreCase(read.jobName()))
                 .filter(job -> isInDatabase(job, read.databaseId()))
                 .map(job -> {
                     JobStatistics.Totals totals = statistics.getTotals(job.getId());

@@ -3,6 +3,7 @@ package io.cinder.coordinator.routine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.id.NodeId;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,7 +15,7 @@ class PartitionBalancerTest {
     private static final List<NodeId> NODES = List.of(new NodeId(1), new NodeId(2), new NodeId(3));
 
     private final PartitionBalancer balancer = new PartitionBalancer();
-    private boolean hasSpareCapacity;
+    private final Set<NodeId> lateNodeIds = new HashSet<>();
 
     @Test
     void movesOnlyThePartitionsOfAFailedNode() {
@@ -27,21 +28,42 @@ class PartitionBalancerTest {
         balancer.sampleOffsets(Map.of(0, 0L));
         assertThat(runPasses(NODES, 3)).hasToString("[[0, 3], [1, 4], [2, 5]]");
         balancer.sampleOffsets(Map.of(0, 1_000L));
+        lateNodeIds.add(NODES.getFirst());
         assertThat(runPasses(NODES, 3)).hasToString("[[0], [1, 3, 4], [2, 5]]");
     }
 
     @Test
     void leavesHotPartitionWithTaskThatKeepsUp() {
-        hasSpareCapacity = true;
         balancer.sampleOffsets(Map.of(0, 0L));
         runPasses(NODES, 3);
         balancer.sampleOffsets(Map.of(0, 1_000L));
         assertThat(runPasses(NODES, 3)).hasToString("[[0, 3], [1, 4], [2, 5]]");
     }
 
+    @Test
+    void movesPartitionsFromLateTaskThatHasLoadedTheFewestRecords() {
+        balancer.sampleOffsets(Map.of(1, 0L, 2, 0L));
+        runPasses(NODES, 3);
+        balancer.sampleOffsets(Map.of(1, 1_000L, 2, 2_000L));
+        lateNodeIds.add(NODES.getFirst());
+        assertThat(runPasses(NODES, 3)).hasToString("[[3], [0, 1, 4], [2, 5]]");
+    }
+
+    @Test
+    void movesNothingWhileAllTasksAreLate() {
+        lateNodeIds.addAll(NODES);
+        assertThat(runPasses(NODES, 3)).hasToString("[[0, 3], [1, 4], [2, 5]]");
+    }
+
     private List<List<Integer>> runPasses(List<NodeId> candidates, int maxTaskCount) {
         for (int pass = 0; pass < 10; pass++) {
-            balancer.assignPartitions(PARTITIONS, candidates, maxTaskCount, _ -> hasSpareCapacity);
+            balancer.assignPartitions(
+                    PARTITIONS,
+                    candidates,
+                    maxTaskCount,
+                    nodeId -> lateNodeIds.contains(nodeId)
+                            ? PartitionBalancer.TaskState.LATE
+                            : PartitionBalancer.TaskState.IN_TIME);
         }
         return NODES.stream().map(balancer::getPartitions).toList();
     }

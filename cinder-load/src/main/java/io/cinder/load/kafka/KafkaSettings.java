@@ -118,6 +118,8 @@ public final class KafkaSettings {
         settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, maxFetchBytes);
+        // The default of 64 KiB allows only that much per round trip: 6 MB/s at 10 ms. With -1, the kernel adapts it.
+        settings.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
         // The default of 500 makes the fixed cost of a poll significant for rows of 100 bytes.
         settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 4_000);
         return settings;

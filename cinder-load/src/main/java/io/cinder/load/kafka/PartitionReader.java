@@ -55,6 +55,7 @@ final class PartitionReader implements AutoCloseable {
         batch.setReadTime(System.currentTimeMillis(), tombstoneRetentionMillis.get());
         memory.startBatch(maxBytes);
         long deadlineNanos = System.nanoTime() + BATCH_INTERVAL.toNanos();
+        boolean reachedLogEnd = false;
         while (discontinuity == null
                 && consumer.findOversizedRecord().isEmpty()
                 && batch.getMemoryBytes() < maxBytes
@@ -66,9 +67,13 @@ final class PartitionReader implements AutoCloseable {
                                 .plusMillis(1),
                         batch,
                         maxBytes);
+                reachedLogEnd = reachedLogEnd || !consumer.hasBacklog();
             } catch (OffsetOutOfRangeException exception) {
                 discontinuity = exception;
             }
+        }
+        if (!reachedLogEnd) {
+            batch.markBacklog();
         }
         batchCount++;
         identityCheck.checkProbe(start);

@@ -117,6 +117,12 @@ final class ResumingConsumer implements AutoCloseable {
         }
     }
 
+    /// Returns whether the last response of some partition's broker stated records that no poll has returned yet.
+    boolean hasBacklog() {
+        return consumer.assignment().stream()
+                .anyMatch(partition -> consumer.currentLag(partition).orElse(0) > 0);
+    }
+
     ConsumerNetwork getNetwork() {
         return network;
     }

@@ -36,24 +36,14 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 
-/// Blocking metadata requests for one topic.
-final class TopicAdmin implements AutoCloseable {
-    /// Several times the metadata of the largest topic.
-    private static final int MAX_RESPONSE_BYTES = 4 << 20;
-
+/// Blocking metadata requests for one topic. Thread-safe.
+final class TopicAdmin {
     private final String topic;
-    private final BrokerConnections connections = new BrokerConnections(MAX_RESPONSE_BYTES, (_, _) -> {});
     private final Admin admin;
 
-    TopicAdmin(RoutineLoadSpec spec) {
-        topic = spec.topic();
-        admin = ClientInternals.createAdmin(
-                KafkaSettings.createClientSettings(spec.sourceProperties()), connections::attachTo);
-    }
-
-    /// Returns a cause for a request's timeout, which the client does not report.
-    Optional<String> findConnectionFailure() {
-        return connections.findAnyFailure();
+    TopicAdmin(String topic, Admin admin) {
+        this.topic = topic;
+        this.admin = admin;
     }
 
     EventLog.Topic describeTopic() throws ExecutionException, InterruptedException {
@@ -141,11 +131,6 @@ final class TopicAdmin implements AutoCloseable {
         offsets.forEach((partition, offset) ->
                 request.put(new TopicPartition(topic, partition), new OffsetAndMetadata(offset)));
         admin.alterConsumerGroupOffsets(groupId, request).all().get();
-    }
-
-    @Override
-    public void close() {
-        admin.close(Duration.ZERO);
     }
 
     /// Omits the partitions in which `spec` selects nothing.

@@ -7,6 +7,7 @@ import io.cinder.core.id.Fingerprint;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.load.routine.RoutineLoadMetrics.Stage;
 import io.cinder.load.transaction.BeginOutcome;
 import io.cinder.load.transaction.CommitOutcome;
 import io.cinder.load.transaction.LoadTransaction;
@@ -26,7 +27,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -41,7 +42,7 @@ import org.slf4j.LoggerFactory;
 ///
 /// The next batch is fetched and encoded while the previous one commits. The task never recovers from a failure,
 /// not even from an unknown outcome: it ends, and its successor starts from the offsets that the coordinator has
-/// stored.
+/// stored. A task without records gives up its consumer and its memory until the log has some.
 final class ConsumerTask {
     private static final Logger LOG = LoggerFactory.getLogger(ConsumerTask.class);
     /// Covers the client's fetch buffer, the copy that is parsed, and the segments.
@@ -50,8 +51,13 @@ final class ConsumerTask {
     /// A batch that took longer waited for the brokers, and used no processor.
     private static final long MAX_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
 
-    /// A task with this many full batches in a row has more than a burst or its own start to catch up on.
-    private static final int MIN_BACKLOG_BATCH_COUNT = 10;
+    /// Opening a consumer costs about as much as this many seconds of empty fetches.
+    private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /// @param encoded null if the log had nothing new
+    /// @param logEndNanos when the batch ended, if it has all that the log had
+    /// @param encodedNanos when its encoding ended
+    private record Batch(EventEncoder.@Nullable Result encoded, OptionalLong logEndNanos, long encodedNanos) {}
 
     /// @param mapping only a worker may call it
     private record Binding(JobTables target, Supplier<RowMapping> mapping) {}
@@ -62,6 +68,8 @@ final class ConsumerTask {
     private final IntSupplier batchBytes;
     private final EventLog log;
     private final TaskHealth health;
+    private final DelayTracker delays;
+    private final Runnable onAbort;
 
     /// The memory of the batches that are not committed yet, oldest first.
     private final Deque<Cancellable> reservations = new ArrayDeque<>();
@@ -73,25 +81,28 @@ final class ConsumerTask {
     private volatile boolean stopped;
     private long stopNanos;
 
-    /// The full batches since the last one that was not.
-    private int fullBatchCount;
+    private long lastRecordNanos;
+    private boolean isIdle;
 
     /// @param previous the node's last task of the job, whose failure is reported until this one has made a round
     ///     trip
+    /// @param onAbort runs when a changed table or another task has ended this one, so that a successor can succeed
     ConsumerTask(
             TaskContext context,
             PollRoutineTasks.Assignment assignment,
             IntSupplier batchBytes,
-            @Nullable ConsumerTask previous) {
+            @Nullable ConsumerTask previous,
+            Runnable onAbort) {
         this.context = context;
         this.job = assignment.job();
         this.partitions = assignment.partitions();
         this.batchBytes = batchBytes;
+        this.onAbort = onAbort;
+        lastRecordNanos = getNanoTime();
+        delays = new DelayTracker(lastRecordNanos);
         health = previous != null
                 ? previous.health
-                : new TaskHealth(
-                        Strings.nullToEmpty(assignment.lastError()),
-                        context.getScheduler().getNanoTime());
+                : new TaskHealth(Strings.nullToEmpty(assignment.lastError()), lastRecordNanos);
         log = context.connector().connect(job.spec());
         committedOffsets = assignment.offsets().selectPartitions(new HashSet<>(partitions)::contains);
     }
@@ -106,7 +117,7 @@ final class ConsumerTask {
     void stop() {
         if (!stopped) {
             stopped = true;
-            stopNanos = context.getScheduler().getNanoTime();
+            stopNanos = getNanoTime();
             log.close();
             reservations.reversed().forEach(Cancellable::cancel);
         }
@@ -119,8 +130,20 @@ final class ConsumerTask {
                 && partitions.equals(assignment.partitions());
     }
 
-    PollRoutineTasks.TaskReport getReport() {
-        return health.createReport(job.getId(), partitions, fullBatchCount < MIN_BACKLOG_BATCH_COUNT);
+    PollRoutineTasks.TaskReport createReport() {
+        if (isIdle) {
+            delays.recordIdleTime(getNanoTime());
+        }
+        delays.finishInterval(getNanoTime());
+        return health.createReport(job.getId(), partitions, delays, isIdle);
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    boolean isIdle() {
+        return isIdle;
     }
 
     /// Runs on a worker. Binding turns `NOW()` into a constant, so a mapping that uses it is bound for each
@@ -135,8 +158,7 @@ final class ConsumerTask {
                 target, mapping.readsCurrentTime() ? () -> mappingAtTime.apply(clock.instant()) : () -> mapping);
     }
 
-    /// The result is empty if the log had nothing new.
-    private CompletableFuture<Optional<EventEncoder.Result>> readBatch(Binding binding, TopicOffsets start) {
+    private CompletableFuture<Batch> readBatch(Binding binding, TopicOffsets start) {
         int maxBytes = batchBytes.getAsInt();
         var granted = new CompletableFuture<Empty>();
         reservations.add(context.loader()
@@ -144,33 +166,47 @@ final class ConsumerTask {
                 .reserveMemory(RESERVED_BYTES_PER_BATCH_BYTE * maxBytes, () -> granted.complete(Empty.INSTANCE)));
         return granted.thenCompose(_ -> pause).thenCompose(_ -> {
             if (pendingEvents != null && pendingEvents.hasRemaining()) {
-                return encodeEvents(binding, pendingEvents).thenApply(Optional::of);
+                return encodeBatch(binding, pendingEvents, OptionalLong.empty());
             }
             pendingEvents = null;
             if (stopped) {
-                return CompletableFuture.completedFuture(Optional.empty());
+                return CompletableFuture.completedFuture(new Batch(null, OptionalLong.empty(), 0));
             }
-            long startNanos = context.getScheduler().getNanoTime();
-            return log.fetchBatch(start, maxBytes)
-                    .thenCompose(batch -> encodeBatch(binding, batch).thenApply(result -> {
-                        outage = batch.getOutage();
-                        if (batch.getMemoryBytes() >= maxBytes) {
-                            fullBatchCount = Math.min(fullBatchCount + 1, MIN_BACKLOG_BATCH_COUNT);
-                            yieldToPushes(startNanos);
-                        } else {
-                            fullBatchCount = 0;
-                        }
-                        return result;
-                    }));
+            long startNanos = getNanoTime();
+            return log.fetchBatch(start, maxBytes).thenCompose(events -> {
+                outage = events.getOutage();
+                // An outage delays every node alike.
+                OptionalLong logEndNanos =
+                        events.hasBacklog() && outage.isEmpty() ? OptionalLong.empty() : OptionalLong.of(getNanoTime());
+                if (!events.hasProgress()) {
+                    return CompletableFuture.completedFuture(new Batch(null, logEndNanos, 0));
+                }
+                context.metrics().recordStage(Stage.FETCH, getNanoTime() - startNanos);
+                pendingEvents = new PendingEvents(events);
+                return encodeBatch(binding, pendingEvents, logEndNanos).thenApply(batch -> {
+                    if (events.getMemoryBytes() >= maxBytes) {
+                        yieldToPushes(startNanos);
+                    }
+                    return batch;
+                });
+            });
         });
     }
 
-    private CompletableFuture<Optional<EventEncoder.Result>> encodeBatch(Binding binding, EventBatch batch) {
-        if (!batch.hasProgress()) {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
-        pendingEvents = new PendingEvents(batch);
-        return encodeEvents(binding, pendingEvents).thenApply(Optional::of);
+    private CompletableFuture<Batch> readAfterIdleTime(Binding binding) {
+        isIdle = true;
+        return log.waitForRecords(committedOffsets).thenCompose(_ -> {
+            isIdle = false;
+            lastRecordNanos = getNanoTime();
+            delays.recordIdleTime(lastRecordNanos);
+            health.recordSuccess(committedOffsets, lastRecordNanos);
+            return stopped ? new CompletableFuture<>() : readBatch(binding, committedOffsets);
+        });
+    }
+
+    private CompletableFuture<Batch> encodeBatch(Binding binding, PendingEvents events, OptionalLong logEndNanos) {
+        return measureStage(Stage.ENCODE, () -> encodeEvents(binding, events))
+                .thenApply(result -> new Batch(result, logEndNanos, getNanoTime()));
     }
 
     /// Halves the records until their segments fit in memory.
@@ -197,30 +233,41 @@ final class ConsumerTask {
         }
     }
 
-    private void commitWhenEncoded(Binding binding, CompletableFuture<Optional<EventEncoder.Result>> reading) {
+    private void commitWhenEncoded(Binding binding, CompletableFuture<Batch> reading) {
         continueWith(reading, batch -> {
-            // The commit of a batch with a blocking record ends the task.
-            CompletableFuture<Optional<EventEncoder.Result>> nextReading =
-                    batch.map(EventEncoder.Result::blockingRecord).isPresent()
-                            ? new CompletableFuture<>()
-                            : readBatch(
-                                    binding, batch.map(EventEncoder.Result::end).orElse(committedOffsets));
-            if (batch.isPresent()) {
-                health.recordFetchedBatch(committedOffsets);
+            EventEncoder.Result encoded = batch.encoded();
+            if (encoded != null || batch.logEndNanos().isEmpty() || !outage.isEmpty()) {
+                lastRecordNanos = getNanoTime();
             }
-            CompletableFuture<?> commit =
-                    batch.isPresent() ? loadBatch(binding.target(), batch.get()) : CompletableFuture.allOf();
+            CompletableFuture<Batch> nextReading = readNextBatch(binding, encoded);
+            CompletableFuture<?> commit = CompletableFuture.allOf();
+            if (encoded != null) {
+                context.metrics().recordStage(Stage.QUEUE, getNanoTime() - batch.encodedNanos());
+                health.recordFetchedBatch(committedOffsets);
+                commit = loadBatch(binding.target(), encoded);
+            }
             continueWith(commit, _ -> {
-                long nowNanos = context.getScheduler().getNanoTime();
+                long nowNanos = getNanoTime();
                 if (outage.isEmpty()) {
                     health.recordSuccess(committedOffsets, nowNanos);
                 } else {
                     health.recordFailure(outage, nowNanos);
                 }
+                batch.logEndNanos().ifPresent(readNanos -> delays.recordVisibility(readNanos, nowNanos));
                 reservations.remove().cancel();
                 commitWhenEncoded(binding, nextReading);
             });
         });
+    }
+
+    private CompletableFuture<Batch> readNextBatch(Binding binding, EventEncoder.@Nullable Result previous) {
+        if (previous == null) {
+            return getNanoTime() - lastRecordNanos > IDLE_TIMEOUT_NANOS
+                    ? readAfterIdleTime(binding)
+                    : readBatch(binding, committedOffsets);
+        }
+        // The commit of a batch with a blocking record ends the task.
+        return previous.blockingRecord() != null ? new CompletableFuture<>() : readBatch(binding, previous.end());
     }
 
     private CompletableFuture<?> loadBatch(JobTables target, EventEncoder.Result batch) {
@@ -234,9 +281,7 @@ final class ConsumerTask {
                 null,
                 null,
                 target.listChildNames());
-        return context.loader()
-                .transactions()
-                .beginTransaction(request)
+        return measureStage(Stage.BEGIN, () -> context.loader().transactions().beginTransaction(request))
                 .thenCompose(outcome -> {
                     LoadTransaction transaction = ((BeginOutcome.Started) outcome).transaction();
                     return commitSegments(transaction, target.tables(), batch).whenComplete((_, failure) -> {
@@ -262,13 +307,23 @@ final class ConsumerTask {
                     ErrorCode.TRANSACTION_ABORTED, "The table changed after the batch was encoded"));
         }
 
-        return transaction
-                .prepare(batch.segments())
-                .thenCompose(_ -> transaction.commit(
-                        Fingerprint.NONE,
-                        batch.counters(),
-                        commit -> new CommitRoutineBatch(
-                                commit, job.epoch(), batch.start(), batch.end(), batch.skippedRecords())));
+        return measureStage(Stage.WRITE, () -> transaction.prepare(batch.segments()))
+                .thenCompose(_ -> measureStage(
+                        Stage.COMMIT,
+                        () -> transaction.commit(
+                                Fingerprint.NONE,
+                                batch.counters(),
+                                commit -> new CommitRoutineBatch(
+                                        commit, job.epoch(), batch.start(), batch.end(), batch.skippedRecords()))));
+    }
+
+    private <T> CompletableFuture<T> measureStage(Stage stage, Supplier<CompletableFuture<T>> step) {
+        long startNanos = getNanoTime();
+        return step.get().whenComplete((_, _) -> context.metrics().recordStage(stage, getNanoTime() - startNanos));
+    }
+
+    private long getNanoTime() {
+        return context.getScheduler().getNanoTime();
     }
 
     private <T> void continueWith(CompletableFuture<T> step, Consumer<T> nextStep) {
@@ -287,8 +342,7 @@ final class ConsumerTask {
         if (stopped) {
             // Stalled partitions attract others, so each task can be replaced before its first request times out.
             if (failure.getCode() == ErrorCode.SOURCE_UNAVAILABLE && !health.hasSuccessAfter(stopNanos)) {
-                health.recordFailure(
-                        failure.getLogMessage(), context.getScheduler().getNanoTime());
+                health.recordFailure(failure.getLogMessage(), getNanoTime());
             }
             return;
         }
@@ -297,13 +351,15 @@ final class ConsumerTask {
         // The next task finds a renamed table by its ID, and the job of a dropped one is removed.
         if (!failure.getCode().isRetryable() && failure.getCode() != ErrorCode.TABLE_NOT_FOUND) {
             context.pauseJob(job, committedOffsets, failure.getMessage());
-        } else if (health.recordFailure(
-                failure.getLogMessage(), context.getScheduler().getNanoTime())) {
+        } else if (health.recordFailure(failure.getLogMessage(), getNanoTime())) {
             LOG.info(
                     "Restarting the task of routineLoad={} partitions={}: {}",
                     job.name(),
                     partitions,
                     failure.getLogMessage());
+            if (failure.getCode() == ErrorCode.TRANSACTION_ABORTED) {
+                onAbort.run();
+            }
         }
     }
 }

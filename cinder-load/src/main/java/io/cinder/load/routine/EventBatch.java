@@ -48,6 +48,7 @@ public final class EventBatch {
     private long[] eventWords = new long[0];
 
     private String outage = "";
+    private boolean hasBacklog;
     private long readEpochMillis;
     private long tombstoneRetentionMillis;
     private int eventCount;
@@ -116,6 +117,15 @@ public final class EventBatch {
     /// Returns the empty string if there is none.
     public String getOutage() {
         return outage;
+    }
+
+    /// States that the log had further records whenever the reader looked.
+    public void markBacklog() {
+        hasBacklog = true;
+    }
+
+    boolean hasBacklog() {
+        return hasBacklog;
     }
 
     public int getMemoryBytes() {

@@ -65,6 +65,11 @@ public interface EventLog {
     /// ahead. The caller has released all results before that one.
     CompletableFuture<EventBatch> fetchBatch(TopicOffsets start, int maxBytes);
 
+    /// Releases what [#fetchBatch] holds, and completes once a partition no longer ends at `position`.
+    ///
+    /// @param position the [EventBatch#getEnd] of the last batch, which was empty
+    CompletableFuture<?> waitForRecords(TopicOffsets position);
+
     /// Copies offsets to a consumer group for lag monitors. Cinder never reads them back.
     CompletableFuture<?> mirrorOffsets(String groupId, TopicOffsets offsets);
 

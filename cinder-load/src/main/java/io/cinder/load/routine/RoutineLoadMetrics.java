@@ -1,10 +1,12 @@
 package io.cinder.load.routine;
 
+import com.google.common.base.Ascii;
 import io.cinder.protocol.routine.RoutineLoadJob;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.protocol.transaction.LoadCounters;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,9 +16,21 @@ import java.util.function.Function;
 final class RoutineLoadMetrics {
     record JobSample(String databaseName, RoutineLoadJob job, TopicOffsets offsets, Map<Integer, Long> lags) {}
 
+    /// The steps of a batch with records, in order.
+    enum Stage {
+        FETCH,
+        ENCODE,
+        /// Until the previous batch has committed.
+        QUEUE,
+        BEGIN,
+        WRITE,
+        COMMIT
+    }
+
     private final Map<Long, JobSample> samplesByJob = new ConcurrentHashMap<>();
     private final Counter rows;
     private final Counter inputBytes;
+    private final Histogram stageDurations;
 
     RoutineLoadMetrics(PrometheusRegistry registry) {
         rows = Counter.builder()
@@ -28,6 +42,14 @@ final class RoutineLoadMetrics {
         inputBytes = Counter.builder()
                 .name("cinder_routine_load_bytes_total")
                 .help("Record values in committed batches of routine loads")
+                .withoutExemplars()
+                .register(registry);
+        stageDurations = Histogram.builder()
+                .name("cinder_routine_load_stage_seconds")
+                .help("Time that batches of routine loads spend in each stage")
+                .labelNames("stage")
+                .classicOnly()
+                .classicExponentialUpperBounds(0.004, 2, 12)
                 .withoutExemplars()
                 .register(registry);
         GaugeWithCallback.builder()
@@ -55,6 +77,10 @@ final class RoutineLoadMetrics {
         rows.labelValues("rejected").inc(counters.rejectedRowCount());
         rows.labelValues("unselected").inc(counters.unselectedRowCount());
         inputBytes.inc(counters.inputBytes());
+    }
+
+    void recordStage(Stage stage, long durationNanos) {
+        stageDurations.labelValues(Ascii.toLowerCase(stage.name())).observe(durationNanos / 1e9);
     }
 
     void putJob(JobSample sample) {

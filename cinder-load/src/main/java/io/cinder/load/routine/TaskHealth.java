@@ -46,8 +46,15 @@ final class TaskHealth {
         }
     }
 
-    PollRoutineTasks.TaskReport createReport(long jobId, List<Integer> partitions, boolean hasSpareCapacity) {
+    PollRoutineTasks.TaskReport createReport(
+            long jobId, List<Integer> partitions, DelayTracker delays, boolean isIdle) {
         return new PollRoutineTasks.TaskReport(
-                jobId, partitions, lastError, TimeUnit.NANOSECONDS.toMillis(stalledNanos), hasSpareCapacity);
+                jobId,
+                partitions,
+                lastError,
+                TimeUnit.NANOSECONDS.toMillis(stalledNanos),
+                !delays.isLate(),
+                delays.isInTime(),
+                isIdle);
     }
 }

@@ -66,6 +66,9 @@ public enum Feature {
     /// Connections of the traffic class `QUERY`, and the message `ScanRequest.GetBacklog`.
     QUERY_ADMISSION(FeatureLevel.LEVEL_4, "Query admission"),
 
+    /// A limit of 1,000 active routine loads in place of 100.
+    ROUTINE_LOAD_COUNT(FeatureLevel.LEVEL_4, "More than 100 routine loads"),
+
     /// A repository's `drops/`, and `dropCount` in backup jobs, their tasks and their files.
     SNAPSHOT_DROPS(FeatureLevel.LEVEL_4, "DROP SNAPSHOT, or a backup into a repository that has had one,"),
 

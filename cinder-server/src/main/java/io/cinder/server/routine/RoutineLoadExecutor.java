@@ -59,6 +59,10 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
             .addText("Column", SkippedRecord::column)
             .addText("Value", SkippedRecord::value)
             .addText("Cause", SkippedRecord::cause);
+    private static final ResultTable<Map.Entry<Integer, Long>> NEXT_OFFSETS = new ResultTable<
+                    Map.Entry<Integer, Long>>()
+            .addNumber("Partition", Map.Entry::getKey)
+            .addNumber("NextOffset", Map.Entry::getValue);
 
     private final EventLog.Connector connector;
     private final PropertyCipher cipher;
@@ -79,6 +83,14 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
             case RoutineLoadStatement.Show show -> showJobs(show, context);
             case RoutineLoadStatement.ShowErrors(QualifiedName job, RowFilter filter) ->
                 showErrors(readJob(job, context), filter, context);
+            case RoutineLoadStatement.ShowOffsets(QualifiedName job, RowFilter filter) ->
+                NEXT_OFFSETS.createResult(
+                        List.copyOf(readJob(job, context)
+                                .status()
+                                .offsets()
+                                .getOffsets()
+                                .entrySet()),
+                        filter);
         };
     }
 
@@ -244,8 +256,8 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
     private static List<VisibleJob> readJobs(
             @Nullable String databaseName, @Nullable String jobName, StatementContext context) {
         DatabaseDescriptor database = context.readDatabase(databaseName);
-        List<JobStatus> statuses =
-                context.callCoordinator(new ListRoutineLoads(database.id())).jobs();
+        List<JobStatus> statuses = context.callCoordinator(new ListRoutineLoads(database.id(), jobName))
+                .jobs();
         Catalog catalog = context.readCatalog();
         return statuses.stream()
                 .filter(status -> jobName == null || status.job().name().equalsIgnoreCase(jobName))

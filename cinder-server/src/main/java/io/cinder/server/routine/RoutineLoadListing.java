@@ -75,8 +75,9 @@ record RoutineLoadListing(
 
     static StatementResult createResult(
             List<VisibleJob> jobs, EventLog.Connector connector, RowFilter filter, StatementContext context) {
-        List<ListRoutineTasks.Task> allTasks =
-                context.callCoordinator(new ListRoutineTasks()).tasks();
+        List<ListRoutineTasks.Task> allTasks = context.callCoordinator(new ListRoutineTasks(
+                        jobs.stream().map(job -> job.getJob().getId()).toList()))
+                .tasks();
         List<CompletableFuture<RoutineLoadListing>> rows =
                 jobs.stream().map(job -> describeJob(job, allTasks, connector)).toList();
         return COLUMNS.withTimeZone(context.getSession().getVariables().getTimeZone())

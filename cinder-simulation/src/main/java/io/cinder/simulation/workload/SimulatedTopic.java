@@ -78,6 +78,7 @@ final class SimulatedTopic {
 
     private final class Connection implements EventLog {
         private final Environment environment;
+        private boolean isClosed;
 
         Connection(Environment environment) {
             this.environment = environment;
@@ -101,8 +102,23 @@ final class SimulatedTopic {
                 start.getOffsets()
                         .forEach((partition, offset) ->
                                 readPartition(partition, Math.toIntExact(offset), batch, maxBytes));
+                if (!getEndOffsets()
+                        .entrySet()
+                        .containsAll(batch.getEnd().getOffsets().entrySet())) {
+                    batch.markBacklog();
+                }
                 return batch;
             });
+        }
+
+        @Override
+        public CompletableFuture<?> waitForRecords(TopicOffsets position) {
+            return answerLater(SimulatedTopic.this::getEndOffsets)
+                    .thenCompose(ends -> !isClosed
+                                    && ends.entrySet()
+                                            .containsAll(position.getOffsets().entrySet())
+                            ? waitForRecords(position).thenApply(_ -> Empty.INSTANCE)
+                            : CompletableFuture.completedFuture(Empty.INSTANCE));
         }
 
         @Override
@@ -111,7 +127,9 @@ final class SimulatedTopic {
         }
 
         @Override
-        public void close() {}
+        public void close() {
+            isClosed = true;
+        }
 
         private void readPartition(int partition, int firstOffset, EventBatch batch, int maxBytes) {
             for (int offset = firstOffset;

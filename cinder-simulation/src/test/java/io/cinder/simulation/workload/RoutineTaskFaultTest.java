@@ -14,6 +14,7 @@ import io.cinder.simulation.cluster.SimulatedNode;
 import io.cinder.testkit.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -106,6 +107,49 @@ class RoutineTaskFaultTest {
         loadRecords(Duration.ofSeconds(5));
     }
 
+    @Test
+    void idleTasksLoadNewRecordsAndShowAnOutage() {
+        simulation.runFor(Duration.ofSeconds(15));
+        assertThat(listTasks()).isNotEmpty().allMatch(task -> task.report().isIdle());
+        loadRecords(Duration.ofSeconds(2));
+        assertThat(listTasks()).noneMatch(task -> task.report().isIdle());
+
+        simulation.runFor(Duration.ofSeconds(15));
+        topic.setReachable(false);
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(listTasks())
+                .isNotEmpty()
+                .allMatch(task -> task.report().lastError().equals("The broker is down"));
+        topic.setReachable(true);
+        loadRecords(Duration.ofSeconds(5));
+    }
+
+    @Test
+    void movesPartitionsFromTaskThatFetchesSlowly() {
+        while (topic.getPartitionCount() < 12) {
+            topic.addPartition();
+        }
+        consumer.setEventLogFactory(environment -> {
+            EventLog log = topic.connect(environment);
+            return Reflection.newProxy(EventLog.class, (_, method, arguments) -> {
+                Object result = method.invoke(log, arguments);
+                return result instanceof CompletableFuture<?> answer
+                        ? Futures.completeAfter(environment.scheduler(), Duration.ofSeconds(2))
+                                .thenCompose(_ -> answer)
+                        : result;
+            });
+        });
+        simulation.await(client.interruptJob());
+
+        for (int round = 0; round < 10; round++) {
+            loadRecords(Duration.ofSeconds(10));
+        }
+
+        assertThat(listTasks())
+                .filteredOn(task -> task.nodeName().equals(consumer.getProcess().getName()))
+                .allMatch(task -> task.report().partitions().size() == 1);
+    }
+
     private void loadRecords(Duration timeout) {
         for (int partition = 0; partition < topic.getPartitionCount(); partition++) {
             topic.appendOffsets(partition, 7);
@@ -115,6 +159,8 @@ class RoutineTaskFaultTest {
     }
 
     private List<ListRoutineTasks.Task> listTasks() {
-        return simulation.await(cluster.callLeader(new ListRoutineTasks())).tasks();
+        return simulation
+                .await(cluster.callLeader(new ListRoutineTasks(List.of())))
+                .tasks();
     }
 }

@@ -33,6 +33,9 @@ public final class RoutineLoadParser {
         if (tokens.accept("SHOW ROUTINE LOAD ERRORS")) {
             return Optional.of(new RoutineLoadStatement.ShowErrors(parseJobName(tokens), RowFilter.parse(tokens)));
         }
+        if (tokens.accept("SHOW ROUTINE LOAD OFFSETS")) {
+            return Optional.of(new RoutineLoadStatement.ShowOffsets(parseJobName(tokens), RowFilter.parse(tokens)));
+        }
         boolean includesStopped = tokens.accept("SHOW ALL ROUTINE LOAD");
         return includesStopped || tokens.accept("SHOW ROUTINE LOAD")
                 ? Optional.of(parseShow(tokens, includesStopped))

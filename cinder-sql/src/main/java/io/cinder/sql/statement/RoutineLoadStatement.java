@@ -23,5 +23,7 @@ public sealed interface RoutineLoadStatement {
     record Show(@Nullable String databaseName, @Nullable String jobName, boolean includesStopped, RowFilter filter)
             implements RoutineLoadStatement {}
 
+    record ShowOffsets(QualifiedName job, RowFilter filter) implements RoutineLoadStatement {}
+
     record ShowErrors(QualifiedName job, RowFilter filter) implements RoutineLoadStatement {}
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import io.cinder.core.memory.MemoryPool;
+import io.cinder.load.kafka.AdminPool;
 import io.cinder.load.kafka.KafkaEventLog;
 import io.cinder.load.kafka.KafkaSettings;
 import io.cinder.load.kafka.LargeRecordBudget;
@@ -54,6 +55,25 @@ class KafkaEventLogTest {
     @BeforeAll
     static void startBroker() throws Exception {
         broker = new KafkaBroker();
+    }
+
+    @Test
+    void waitsForRecordsWithoutAConsumerThread() throws Exception {
+        try (var reader = new TopicReader("idle")) {
+            reader.loadValues(List.of("1", "2"));
+            CompletableFuture<?> wait = reader.log.waitForRecords(reader.position);
+            Waits.waitUntil(
+                    "the consumer's thread has ended",
+                    TestCluster.TIMEOUT,
+                    () -> Thread.getAllStackTraces().keySet().stream()
+                            .noneMatch(thread -> thread.getName().equals("kafka-idle")));
+            assertThat(wait).isNotDone();
+
+            reader.loadValues(List.of("3"));
+
+            assertThat(wait).succeedsWithin(TestCluster.TIMEOUT);
+            assertThat(reader.position.getOffsets()).containsEntry(0, 3L);
+        }
     }
 
     @Test
@@ -423,7 +443,7 @@ class KafkaEventLogTest {
             loadValues(values);
             position = start;
             log.close();
-            log = new KafkaEventLog(spec, UnaryOperator.identity(), Runnable::run, budget);
+            log = new KafkaEventLog(spec, UnaryOperator.identity(), Runnable::run, budget, new AdminPool());
         }
 
         /// Appends and reads `values`, and returns the sizes of the batches.
