@@ -49,3 +49,8 @@ Five nodes with heaps of 1 GiB shared four contended cores, and had 17.7 million
 
 The local attempt of the second took 1.9 s. `SpreadAggregateTest` compares twelve queries with a node that has enough memory, and kills or
 pauses a reducer at four moments.
+
+## A later fault
+
+`QueryMemoryTest` failed once, and passed in 31 repetitions. A loop of only its last query then failed in 14 of 76 runs. The division started only at the query's own
+limit, but its scans on the same node could reach the node's limit first, which has another error code. Both now start it, and 79 of 79 runs passed.
