@@ -27,7 +27,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 /// Repeats queries with other literals, and compares each with a plan of its own that reads no view.
 @ExtendWith(SharedCluster.class)
 class PlanReuseTest {
-    private static final int NODE_INDEX = 3;
+    private static final int QUERY_NODE = 3;
     private static final String COLUMNS = """
             (id BIGINT NOT NULL, sold_at DATETIME(0), store TINYINT, sku VARCHAR(8), amount DECIMAL(12,2))
             PARTITION BY date_trunc('day', sold_at) DISTRIBUTED BY HASH(id) BUCKETS 2""";
@@ -136,7 +136,7 @@ class PlanReuseTest {
         database.executeSql("CREATE USER %s IDENTIFIED BY '%s'".formatted(user, password));
         database.executeSql("GRANT SELECT ON %s.sales TO %s".formatted(database.name(), user));
         String url = "jdbc:mysql://127.0.0.1:%d/%s?useServerPrepStmts=true"
-                .formatted(cluster.getNodes().get(NODE_INDEX).getMysqlPort(), database.name());
+                .formatted(cluster.getNodes().get(QUERY_NODE).getMysqlPort(), database.name());
         try (Connection connection = DriverManager.getConnection(url, user, password);
                 PreparedStatement statement = connection.prepareStatement(TOTAL + "?")) {
             double initialCount = countReusedPlans();
@@ -205,12 +205,12 @@ class PlanReuseTest {
     }
 
     private JsonNode sendQuery(String sql, String parameters) {
-        return cluster.sendRequest(NODE_INDEX, RawRequest.ofSql(database.name() + parameters, sql))
+        return cluster.sendRequest(QUERY_NODE, RawRequest.ofSql(database.name() + parameters, sql))
                 .parseJson();
     }
 
     private double countReusedPlans() {
-        return cluster.sendRequest(NODE_INDEX, RawRequest.ofGet("/metrics"))
+        return cluster.sendRequest(QUERY_NODE, RawRequest.ofGet("/metrics"))
                 .body()
                 .lines()
                 .filter(line -> line.startsWith("cinder_query_reused_plans_total"))
