@@ -1,6 +1,9 @@
 package io.cinder.bench.distributed;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.cinder.bench.workload.CheckedPush;
 import io.cinder.bench.workload.ReceiptCursor;
 import io.cinder.bench.workload.SalesBatch;
@@ -12,8 +15,6 @@ import io.cinder.tools.support.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,14 +30,19 @@ final class GatewayClient {
 
     private final ClientContext context;
     private final LiveDays days;
-    private final Map<Integer, SalesGenerator> generatorsByDay = new ConcurrentHashMap<>();
+
+    /// Each keeps the native buffers of its batches, so an ended day's must go.
+    private final LoadingCache<Integer, SalesGenerator> generatorsByDay;
+
     private final AtomicLong batchCount = new AtomicLong();
     private final Semaphore permits;
 
     GatewayClient(ClientContext context, LiveDays days) {
         this.context = context;
         this.days = days;
-        var _ = getGenerator(0);
+        generatorsByDay =
+                CacheBuilder.newBuilder().maximumSize(1).build(CacheLoader.from(context.start()::createGenerator));
+        generatorsByDay.refresh(0);
         // By default, the JVM allows as much native memory as heap.
         long maxBodyBytes = Runtime.getRuntime().maxMemory() * 3 / 4;
         permits = new Semaphore(Math.clamp(maxBodyBytes / context.start().batchBytes(), 1, MAX_IN_FLIGHT_COUNT));
@@ -52,18 +58,16 @@ final class GatewayClient {
         tasks.startTask(() -> {
             try {
                 int dayIndex = days.getLiveIndex();
-                pushBatch(getGenerator(dayIndex).generateBatch(batchCount.getAndIncrement()), dayIndex, scheduledNanos);
+                SalesGenerator generator = generatorsByDay.getUnchecked(dayIndex);
+                SalesBatch batch = generator.generateBatch(batchCount.getAndIncrement());
+                pushBatch(batch, generator.openCursor(batch.getIndex()), dayIndex, scheduledNanos);
             } finally {
                 permits.release();
             }
         });
     }
 
-    private SalesGenerator getGenerator(int dayIndex) {
-        return generatorsByDay.computeIfAbsent(dayIndex, context.start()::createGenerator);
-    }
-
-    private void pushBatch(SalesBatch batch, int dayIndex, long scheduledNanos) {
+    private void pushBatch(SalesBatch batch, ReceiptCursor receipts, int dayIndex, long scheduledNanos) {
         String label = context.createName("push") + "_" + batch.getIndex();
         try (CheckedPush push = context.database().preparePush(SalesQuery.TABLE, label, batch)) {
             Waits.sleepUntil(scheduledNanos);
@@ -76,7 +80,15 @@ final class GatewayClient {
                 context.recordResponse(response);
                 if (!response.allowsRetry() || errorCodes.size() == MAX_ATTEMPT_COUNT) {
                     response.requireSuccess("The push with label=" + label);
-                    recordPush(batch, dayIndex, nodeIndex, scheduledNanos, lastByteNanos.get(), response, errorCodes);
+                    recordPush(
+                            batch,
+                            receipts,
+                            dayIndex,
+                            nodeIndex,
+                            scheduledNanos,
+                            lastByteNanos.get(),
+                            response,
+                            errorCodes);
                     break;
                 }
                 errorCodes.add(ClientContext.getErrorCode(response, "/ErrorCode"));
@@ -90,6 +102,7 @@ final class GatewayClient {
 
     private void recordPush(
             SalesBatch batch,
+            ReceiptCursor receipts,
             int dayIndex,
             int nodeIndex,
             long scheduledNanos,
@@ -99,7 +112,6 @@ final class GatewayClient {
         JsonNode answer = response.parseJson();
         long commitIndex = answer.required("CommitIndex").asLong();
         context.newestSnapshot().accumulateAndGet(commitIndex, Math::max);
-        ReceiptCursor receipts = getGenerator(dayIndex).openCursor(batch.getIndex());
         receipts.advanceReceipt();
         context.recentReceiptId().set(receipts.getReceiptId());
         RunLog log = context.log();
