@@ -5,6 +5,7 @@ import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.core.id.PartitionId;
+import io.cinder.core.id.TableId;
 import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.metadata.Catalog;
@@ -21,11 +22,13 @@ public final class ClusterSnapshotReader {
     private final NodeRegistry nodes;
     private final RemovalSource removals;
 
-    @FunctionalInterface
     public interface RemovalSource {
         /// Returns all removals of the table, or null if those of the snapshot at `knownIndex` are still sufficient.
         @Nullable
         List<RowRemoval> findChangedRemovals(TableState table, long knownIndex);
+
+        /// Returns the sequence number of the table's newest removal, or 0.
+        long getLastSequenceNumber(TableId tableId);
     }
 
     public ClusterSnapshotReader(StateStore store, CatalogState catalog, NodeRegistry nodes, RemovalSource removals) {
@@ -103,7 +106,8 @@ public final class ClusterSnapshotReader {
                 table.getLayoutVersion(),
                 remainingIds,
                 changes,
-                removals.findChangedRemovals(table, knownIndex));
+                removals.findChangedRemovals(table, knownIndex),
+                removals.getLastSequenceNumber(table.getId()));
     }
 
     private ReadSnapshot.PartitionDelta createDelta(PartitionState partition, long knownIndex) {

@@ -30,12 +30,10 @@ import io.cinder.protocol.metadata.DeleteRange;
 import io.cinder.protocol.metadata.RowPredicate;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.TransactionSet;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +111,6 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
     /// @param barrierPosition see [#getMinCheckpointPositions]
     private record Release(TableId tableId, long logIndex, long barrierPosition) {}
 
-    private final List<Consumer<TableState>> additionListeners = new ArrayList<>();
     private final StateStore store;
     private final TabletDirectory tablets;
     private final RecycleBin recycleBin;
@@ -264,12 +261,12 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
         history.addChange(List.of());
         // A table without partitions has no later deletion that would release the record.
         deleteObsoleteRemovals(table);
-        additionListeners.forEach(listener -> listener.accept(table));
     }
 
-    /// Adds a listener that runs at the end of [#addRemoval], and may change state.
-    public void addAdditionListener(Consumer<TableState> listener) {
-        additionListeners.add(listener);
+    @Override
+    public long getLastSequenceNumber(TableId tableId) {
+        TableRemovals removals = removalsByTable.get(tableId);
+        return removals == null ? 0 : removals.getLastSequenceNumber();
     }
 
     /// Returns the sequence number of the last removal of any table.

@@ -45,6 +45,12 @@ final class TableRemovals {
         return deleteBytes;
     }
 
+    long getLastSequenceNumber() {
+        return Math.max(
+                reverts.isEmpty() ? 0 : reverts.getLast().sequenceNumber(),
+                deletes.isEmpty() ? 0 : deletes.getLast().sequenceNumber());
+    }
+
     long getLastChangeIndex() {
         return lastChangeIndex;
     }

@@ -113,9 +113,10 @@ public final class OpenTransactions {
                         store.getStamp().epochMillis(), Ascii.truncate(reason, MAX_REASON_LENGTH, "...")));
     }
 
-    /// Returns the highest ID that has been allocated or reserved.
-    public long getLastId() {
-        return ids.getLastId();
+    /// Allocates an ID that no transaction gets. Those that have begun have lower ones, and later ones soon get
+    /// higher ones.
+    public TransactionId skipId() {
+        return ids.allocateId();
     }
 
     /// Returns whether the ID has been allocated and is neither open nor reserved. That never changes again.

@@ -9,6 +9,7 @@ import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.metadata.BufferingReplicas;
 import io.cinder.protocol.metadata.ViewRouting;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -88,8 +90,8 @@ record BufferingAssignments(TabletDirectory tablets, ViewPartitions partitions) 
 
     /// Adds the buckets that have the fewest shares of spread values.
     ///
-    /// @param firstTransactionId no transaction with this ID or a higher one has begun
-    void spreadKey(PartitionState partition, SpreadViewKey report, long firstTransactionId) {
+    /// @param allocateId returns an ID above those of all transactions that have begun
+    void spreadKey(PartitionState partition, SpreadViewKey report, Supplier<TransactionId> allocateId) {
         ViewRouting routing = getRouting(partition);
         int bucketCount = partition.getBucketCount();
         Optional<ViewSpread> last = ViewSpread.findLast(routing.spreads(), report.hash());
@@ -116,7 +118,7 @@ record BufferingAssignments(TabletDirectory tablets, ViewPartitions partitions) 
                 partition,
                 routing.addSpread(new ViewSpread(
                         report.hash(),
-                        firstTransactionId,
+                        allocateId.get().value(),
                         Stream.concat(oldBuckets.stream(), addedBuckets).toList())));
     }
 

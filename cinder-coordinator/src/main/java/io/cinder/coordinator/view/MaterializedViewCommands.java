@@ -74,7 +74,7 @@ public record MaterializedViewCommands(
         var assignments = new BufferingAssignments(tablets, partitions);
         handlers.addCommand(SpreadViewKey.class, command -> {
             findViewPartition(command.tabletId())
-                    .ifPresent(partition -> assignments.spreadKey(partition, command, transactions.getLastId() + 1));
+                    .ifPresent(partition -> assignments.spreadKey(partition, command, transactions::skipId));
             return Empty.INSTANCE;
         });
         handlers.addInternalCommand(
@@ -198,13 +198,12 @@ public record MaterializedViewCommands(
                 .filter(partition -> repair.isValid(ViewPartitions.getCoverage(partition)));
         return commitIfValid(command.commit(), valid, new BitSet(), partition -> {
             ViewCoverage coverage = ViewPartitions.getCoverage(partition);
+            boolean hasRows = !command.commit().tablets().isEmpty();
             partitions.updateCoverage(
                     partition,
                     repair.appliesRemovals()
-                            ? coverage.applyRemovals(
-                                    repair.throughRemovalNumber(),
-                                    !command.commit().tablets().isEmpty())
-                            : coverage.fillGaps(repair.versions()));
+                            ? coverage.applyRemovals(repair.throughRemovalNumber(), hasRows)
+                            : coverage.fillGaps(repair.versions(), hasRows));
         });
     }
 

@@ -2,6 +2,7 @@ package io.cinder.coordinator.view;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.RecycleBin;
@@ -22,6 +23,7 @@ import io.cinder.protocol.metadata.ViewCoverage;
 import io.cinder.protocol.view.ViewRepair;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -35,13 +37,29 @@ import java.util.TreeMap;
 public final class ViewPartitions {
     private record Stored(TableId viewId, long partitionKey, ViewCoverage coverage) {}
 
+    private record RemovalKey(TableId viewId, long appliedNumber, long partitionKey) {
+        static RemovalKey of(PartitionState partition) {
+            return new RemovalKey(
+                    partition.getTable().getId(), getCoverage(partition).appliedRemovalNumber(), partition.getKey());
+        }
+    }
+
+    /// Queries mostly read the newest partitions, which therefore come first and then lack the fewest removals.
+    private static final Comparator<RemovalKey> REPAIR_ORDER = Comparator.comparingLong(RemovalKey::appliedNumber)
+            .thenComparingLong(RemovalKey::partitionKey)
+            .reversed();
+
     private final CatalogState catalog;
     private final TabletDirectory tablets;
     private final RecycleBin recycleBin;
     private final PartitionAllocator allocator;
     private final RowRemovals removals;
     private final StoredMap<Stored> storedCoverages;
-    private final NavigableMap<PartitionId, PartitionState> incompletePartitions = new TreeMap<>();
+    private final NavigableMap<PartitionId, PartitionState> partitionsWithGaps = new TreeMap<>();
+
+    /// A removal changes nothing here: the partitions that have not applied it are a range of this map.
+    private final NavigableMap<RemovalKey, PartitionState> partitionsByAppliedRemoval =
+            new TreeMap<>(Comparator.comparing(RemovalKey::viewId).thenComparing(REPAIR_ORDER));
 
     public ViewPartitions(
             StateStore store,
@@ -64,7 +82,6 @@ public final class ViewPartitions {
         allocator.addCreationListener(
                 base -> listViews(base.getTable()).forEach(view -> tryCreatePartition(view, base)));
         tablets.addDropListener(this::handleDrop);
-        removals.addAdditionListener(this::recordRemoval);
     }
 
     /// Returns the versions of the base tablets that `coverage` includes, without the tablets that have none.
@@ -85,10 +102,31 @@ public final class ViewPartitions {
         listViews(table).forEach(view -> view.copyPartitions().forEach(this::dropPartition));
     }
 
-    /// Returns the partitions that need a repair, newest first.
-    Collection<PartitionState> getIncompletePartitions() {
+    /// Returns them newest first.
+    Collection<PartitionState> getPartitionsWithGaps() {
         return Collections.unmodifiableCollection(
-                incompletePartitions.descendingMap().values());
+                partitionsWithGaps.descendingMap().values());
+    }
+
+    /// Returns the partitions of `views` with pending removals, lazily and in the order of their repairs.
+    Iterable<PartitionState> findPartitionsWithRemovals(List<TableState> views) {
+        return Iterables.mergeSorted(
+                views.stream()
+                        .map(view -> partitionsByAppliedRemoval
+                                .subMap(
+                                        new RemovalKey(view.getId(), getLastRemovalNumber(view), Long.MIN_VALUE),
+                                        false,
+                                        new RemovalKey(view.getId(), -1, 0),
+                                        false)
+                                .values())
+                        .toList(),
+                Comparator.comparing(RemovalKey::of, REPAIR_ORDER));
+    }
+
+    long getLastRemovalNumber(TableState view) {
+        return catalog.findBaseTable(view)
+                .map(table -> removals.getLastSequenceNumber(table.getId()))
+                .orElse(0L);
     }
 
     Optional<PartitionState> findPartition(ViewRepair repair) {
@@ -156,29 +194,27 @@ public final class ViewPartitions {
     }
 
     private void indexCoverage(PartitionState partition, ViewCoverage coverage) {
+        removeFromIndexes(partition);
         partition.setViewCoverage(coverage);
-        if (coverage.needsRepair()) {
-            incompletePartitions.put(partition.getId(), partition);
-        } else {
-            incompletePartitions.remove(partition.getId());
+        partitionsByAppliedRemoval.put(RemovalKey.of(partition), partition);
+        if (!coverage.gaps().isEmpty()) {
+            partitionsWithGaps.put(partition.getId(), partition);
+        }
+    }
+
+    private void removeFromIndexes(PartitionState partition) {
+        if (partition.getViewCoverage() != null) {
+            partitionsByAppliedRemoval.remove(RemovalKey.of(partition), partition);
+            partitionsWithGaps.remove(partition.getId());
         }
     }
 
     private void handleDrop(PartitionState partition) {
         if (partition.getViewCoverage() != null) {
+            removeFromIndexes(partition);
             partition.setViewCoverage(null);
             storedCoverages.deleteValue(partition.getId().value());
-            incompletePartitions.remove(partition.getId());
         }
         listViewPartitions(partition).forEach(this::dropPartition);
-    }
-
-    private void recordRemoval(TableState table) {
-        long removalNumber = removals.getLastSequenceNumber();
-        for (TableState view : listViews(table)) {
-            view.copyPartitions()
-                    .forEach(partition ->
-                            updateCoverage(partition, getCoverage(partition).addRemoval(removalNumber)));
-        }
     }
 }

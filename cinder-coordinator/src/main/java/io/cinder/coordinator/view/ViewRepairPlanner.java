@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
@@ -115,11 +116,14 @@ public final class ViewRepairPlanner implements LeaderTask {
     @Override
     public List<Command<?>> planCommands(long logTimeMillis) {
         List<Command<?>> commands = new ArrayList<>();
-        catalog.streamTables()
-                .filter(table -> table.isMaterializedView() && needsReconciliation(table))
+        List<TableState> views =
+                catalog.streamTables().filter(TableState::isMaterializedView).toList();
+        views.stream()
+                .filter(this::needsReconciliation)
                 .forEach(view -> commands.add(new MaterializedViewCommands.ReconcileView(view.getId())));
-        if (!partitions.getIncompletePartitions().isEmpty()) {
-            startRepairs();
+        Iterable<PartitionState> withRemovals = partitions.findPartitionsWithRemovals(views);
+        if (!partitions.getPartitionsWithGaps().isEmpty() || !Iterables.isEmpty(withRemovals)) {
+            startRepairs(withRemovals);
         } else {
             timeoutCounts.clear();
         }
@@ -136,7 +140,7 @@ public final class ViewRepairPlanner implements LeaderTask {
                 .orElse(true);
     }
 
-    private void startRepairs() {
+    private void startRepairs(Iterable<PartitionState> withRemovals) {
         Map<NodeId, NodeRecord> idleNodes = new TreeMap<>();
         nodes.getNodes().stream().filter(NodeRecord::isAlive).forEach(node -> idleNodes.put(node.getId(), node));
         runningRepairs.keySet().retainAll(idleNodes.keySet());
@@ -144,15 +148,22 @@ public final class ViewRepairPlanner implements LeaderTask {
         bulkNodeIds.retainAll(runningRepairs.keySet());
         ListMultimap<PartitionId, ViewRepair> repairsByPartition =
                 Multimaps.index(runningRepairs.values(), ViewRepair::partitionId);
-        for (PartitionState partition : partitions.getIncompletePartitions()) {
+        // A removal makes a partition unreadable, but those of a long history must leave nodes to the gaps of loads.
+        Iterable<PartitionState> due = Iterables.concat(
+                Iterables.limit(withRemovals, idleNodes.size() / 2), partitions.getPartitionsWithGaps(), withRemovals);
+        Set<PartitionId> visitedIds = new HashSet<>();
+        for (PartitionState partition : due) {
             if (idleNodes.isEmpty()) {
                 return;
             }
-            if (delayedPartitionIds.contains(partition.getId()) || rebuiltPartitions.containsKey(partition.getId())) {
+            if (!visitedIds.add(partition.getId())
+                    || delayedPartitionIds.contains(partition.getId())
+                    || rebuiltPartitions.containsKey(partition.getId())) {
                 continue;
             }
             List<ViewRepair> running = repairsByPartition.get(partition.getId());
-            if (!ViewPartitions.getCoverage(partition).hasPendingRemovals()) {
+            if (!ViewPartitions.getCoverage(partition)
+                    .hasPendingRemovals(partitions.getLastRemovalNumber(partition.getTable()))) {
                 startGapRepairs(partition, running, idleNodes);
             } else if (running.isEmpty()) {
                 startRemovalRepair(partition, idleNodes);
@@ -229,7 +240,10 @@ public final class ViewRepairPlanner implements LeaderTask {
                 partition.getId(),
                 coverage.repairCount(),
                 coverage.appliedRemovalNumber(),
-                removals.findPageEnd(baseTable.id(), coverage.appliedRemovalNumber(), coverage.lastRemovalNumber()),
+                removals.findPageEnd(
+                        baseTable.id(),
+                        coverage.appliedRemovalNumber(),
+                        Math.max(coverage.appliedRemovalNumber(), removals.getLastSequenceNumber(baseTable.id()))),
                 versions);
         var request = new RunViewRepair(
                 repair,

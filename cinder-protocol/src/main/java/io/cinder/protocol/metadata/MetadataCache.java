@@ -76,7 +76,8 @@ record MetadataCache(
                             response.logIndex(),
                             delta.layoutVersion(),
                             mergePartitions(delta),
-                            mergeRemovals(delta)));
+                            mergeRemovals(delta),
+                            delta.lastRemovalNumber()));
         }
         return new MetadataCache(
                 response.logIndex(),

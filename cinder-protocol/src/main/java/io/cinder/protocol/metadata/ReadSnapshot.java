@@ -53,12 +53,14 @@ public record ReadSnapshot(long knownCatalogVersion, long knownNodesVersion, Lis
 
     /// @param remainingPartitionIds every current partition; null if none was removed since the caller's copy
     /// @param removals all of them; null if unchanged
+    /// @param lastRemovalNumber see [TableSnapshot]
     public record TableDelta(
             TableId tableId,
             long layoutVersion,
             @Nullable List<PartitionId> remainingPartitionIds,
             List<PartitionDelta> changedPartitions,
-            @Nullable List<RowRemoval> removals) {}
+            @Nullable List<RowRemoval> removals,
+            long lastRemovalNumber) {}
 
     /// @param descriptor null if only the versions changed
     /// @param tabletVersions empty if there are `changes`

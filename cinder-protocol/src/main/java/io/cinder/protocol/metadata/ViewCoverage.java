@@ -17,14 +17,13 @@ import java.util.TreeMap;
 ///
 /// @param gaps the versions of base tablets that have no deltas in the view, by tablet ID; none is empty
 /// @param appliedRemovalNumber the sequence number of the last removal that the view reflects
-/// @param lastRemovalNumber the sequence number of the last removal of the base table
-/// @param repairCount how many repairs have been committed
+/// @param repairCount how many repairs have added rows
 /// @param hasNegativeRows whether a repair has subtracted rows, so that a group can have the count 0
 public record ViewCoverage(
         PartitionId basePartitionId,
         List<TabletVersionRanges> gaps,
         long appliedRemovalNumber,
-        long lastRemovalNumber,
+
         long repairCount,
         boolean hasNegativeRows,
         ViewFlushState flushState,
@@ -34,7 +33,6 @@ public record ViewCoverage(
         return new ViewCoverage(
                 basePartitionId,
                 List.of(),
-                removalNumber,
                 removalNumber,
                 0,
                 false,
@@ -53,34 +51,17 @@ public record ViewCoverage(
 
     public ViewCoverage withFlushState(ViewFlushState newState) {
         return new ViewCoverage(
-                basePartitionId,
-                gaps,
-                appliedRemovalNumber,
-                lastRemovalNumber,
-                repairCount,
-                hasNegativeRows,
-                newState,
-                routing);
+                basePartitionId, gaps, appliedRemovalNumber, repairCount, hasNegativeRows, newState, routing);
     }
 
     public ViewCoverage withRouting(ViewRouting newRouting) {
         return new ViewCoverage(
-                basePartitionId,
-                gaps,
-                appliedRemovalNumber,
-                lastRemovalNumber,
-                repairCount,
-                hasNegativeRows,
-                flushState,
-                newRouting);
+                basePartitionId, gaps, appliedRemovalNumber, repairCount, hasNegativeRows, flushState, newRouting);
     }
 
-    public boolean hasPendingRemovals() {
+    /// @param lastRemovalNumber that of the base table, at the log index of this coverage
+    public boolean hasPendingRemovals(long lastRemovalNumber) {
         return appliedRemovalNumber < lastRemovalNumber;
-    }
-
-    public boolean needsRepair() {
-        return hasPendingRemovals() || !gaps.isEmpty();
     }
 
     public SortedMap<TabletId, TabletVersionRanges> indexGaps() {
@@ -105,23 +86,11 @@ public record ViewCoverage(
     }
 
     /// Returns the coverage after a repair has added the rows of `versions`.
-    public ViewCoverage fillGaps(List<TabletVersionRanges> versions) {
+    public ViewCoverage fillGaps(List<TabletVersionRanges> versions, boolean addsRows) {
         SortedMap<TabletId, TabletVersionRanges> gapsByTablet = indexGaps();
         versions.forEach(ranges -> gapsByTablet.computeIfPresent(ranges.tabletId(), (_, gap) -> gap.subtract(ranges)));
         gapsByTablet.values().removeIf(TabletVersionRanges::isEmpty);
-        return withGaps(gapsByTablet, repairCount + 1);
-    }
-
-    public ViewCoverage addRemoval(long removalNumber) {
-        return new ViewCoverage(
-                basePartitionId,
-                gaps,
-                appliedRemovalNumber,
-                removalNumber,
-                repairCount,
-                hasNegativeRows,
-                flushState,
-                routing);
+        return withGaps(gapsByTablet, repairCount + (addsRows ? 1 : 0));
     }
 
     /// Returns the coverage after a repair has subtracted the rows of the removals through `removalNumber`.
@@ -130,8 +99,7 @@ public record ViewCoverage(
                 basePartitionId,
                 gaps,
                 removalNumber,
-                lastRemovalNumber,
-                repairCount + 1,
+                repairCount + (subtractsRows ? 1 : 0),
                 hasNegativeRows || subtractsRows,
                 flushState,
                 routing);
@@ -142,7 +110,6 @@ public record ViewCoverage(
                 basePartitionId,
                 List.copyOf(gapsByTablet.values()),
                 appliedRemovalNumber,
-                lastRemovalNumber,
                 newRepairCount,
                 hasNegativeRows,
                 flushState,

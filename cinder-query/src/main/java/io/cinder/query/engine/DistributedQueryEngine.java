@@ -1,5 +1,6 @@
 package io.cinder.query.engine;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -86,12 +87,15 @@ public final class DistributedQueryEngine implements QueryEngine {
             ExpressionBinder binder,
             FilterTemplate.Conditions conditions) {}
 
+    private record Planned(ResolvedQuery resolved, QueryPlanner planner, PlanNode root) {}
+
     private final Environment environment;
     private final MetadataClient metadata;
     private final QueryMemoryPool memoryPool;
     private final MemoryArbiter arbiter;
     private final QueryAdmission admission;
     private final OverloadControl overloadControl;
+    private final ViewFallback viewFallback;
     private final CarrierPermits carriers;
     private final ScanRouter router;
     private final DeleteCache deletes;
@@ -113,6 +117,7 @@ public final class DistributedQueryEngine implements QueryEngine {
         environment = loopNode.environment();
         metadata = node.metadata();
         asOfResolver = new AsOfResolver(node);
+        viewFallback = new ViewFallback(node, registry);
         MemoryPool share = environment.memory().getPool(MemoryShare.QUERY);
         long totalBytes = config.maxTotalMemoryBytes();
         memoryPool = new QueryMemoryPool(
@@ -268,7 +273,7 @@ public final class DistributedQueryEngine implements QueryEngine {
             RunningQuery.Plan plan = (execution, context) -> createOperatorFactory(
                             execution, context, ticket.getOwner(), session, _ -> part.targets(), _ -> {})
                     .createOperator(part.gather());
-            return new RunningQuery(part.columns(), 0, List.of(plan), List.of(), plan, resources, ticket, arbiter);
+            return new RunningQuery(part.columns(), 0, List.of(plan), List.of(), _ -> plan, resources, ticket, arbiter);
         });
     }
 
@@ -372,16 +377,19 @@ public final class DistributedQueryEngine implements QueryEngine {
                 RunningQuery.Plan plan = (execution, context) -> createOperatorFactory(
                                 execution, context, ticket.getOwner(), session, _ -> instance.targets(), onGather)
                         .createOperator(instance.root());
-                RunningQuery.Plan tablePlan = (execution, context) -> {
+                Function<CinderException, RunningQuery.Plan> tablePlan = failure -> {
                     var planner = new QueryPlanner(
                             template.resolveQuery(bound.constants(), snapshot),
                             session,
                             deadline,
                             bound.binder(),
-                            /* readsViews= */ false);
-                    return createOperatorFactory(
+                            /* readsViews= */ true);
+                    // The decision depends on the rows for which this plan reads the view.
+                    var _ = planner.createPlan(/* broadcastsGroups= */ false);
+                    PlanNode root = admitTablePlan(planner, failure, resources, ticket);
+                    return (execution, context) -> createOperatorFactory(
                                     execution, context, ticket.getOwner(), session, planner::selectTablets, _ -> {})
-                            .createOperator(planner.createTablePlan());
+                            .createOperator(root);
                 };
                 return new RunningQuery(
                         template.getColumns(),
@@ -416,20 +424,12 @@ public final class DistributedQueryEngine implements QueryEngine {
             QuerySession session,
             QueryResources resources,
             OverloadControl.Ticket ticket) {
-        QueryDeadline deadline = resources.getDeadline();
-        MemoryAccount memory = resources.getMemory();
-        memory.addBytes(QueryAdmission.BASE_QUERY_BYTES);
-        ResolvedQuery resolved = new QueryResolver(metadata, systemTables, plans, asOfResolver, session, deadline)
-                .resolveQuery(sql, parameters, memory.openChild());
-        ticket.recordSnapshot();
+        resources.getMemory().addBytes(QueryAdmission.BASE_QUERY_BYTES);
+        Planned planned = planWithViews(sql, parameters, session, resources, ticket);
+        ResolvedQuery resolved = planned.resolved();
+        QueryPlanner planner = planned.planner();
+        PlanNode root = planned.root();
         ParsedQuery.Mode mode = resolved.query().mode();
-        var planner = new QueryPlanner(
-                resolved,
-                session,
-                deadline,
-                createBinder(session),
-                session.values().readsMaterializedViews());
-        PlanNode root = planner.createPlan(/* broadcastsGroups= */ true);
         if (mode != ParsedQuery.Mode.EXPLAIN) {
             admitPlan(planner.listTargets(root), planner.getViews().listUsedViewIds(), resources, ticket);
         }
@@ -453,10 +453,50 @@ public final class DistributedQueryEngine implements QueryEngine {
                 resolved.snapshotIndex(),
                 plans,
                 planner.getViews().listUsedViewIds(),
-                createPlan.apply(planner::createTablePlan),
+                failure -> createPlan.apply(Suppliers.ofInstance(admitTablePlan(planner, failure, resources, ticket))),
                 resources,
                 ticket,
                 arbiter);
+    }
+
+    /// Plans again, at later snapshots, while a shape that has been narrow waits for the repair of its view.
+    private Planned planWithViews(
+            String sql,
+            List<? extends @Nullable Object> parameters,
+            QuerySession session,
+            QueryResources resources,
+            OverloadControl.Ticket ticket) {
+        QueryDeadline deadline = resources.getDeadline();
+        while (true) {
+            MemoryAccount memory = resources.getMemory().openChild();
+            ResolvedQuery resolved = new QueryResolver(metadata, systemTables, plans, asOfResolver, session, deadline)
+                    .resolveQuery(sql, parameters, memory);
+            ticket.recordSnapshot();
+            var planner = new QueryPlanner(
+                    resolved,
+                    session,
+                    deadline,
+                    createBinder(session),
+                    session.values().readsMaterializedViews());
+            PlanNode root = planner.createPlan(/* broadcastsGroups= */ true);
+            long pendingRowCount = planner.getViews().getPendingRowCount();
+            if (pendingRowCount == 0
+                    || session.statementSnapshot() != null
+                    || !ticket.pauseIfNarrow(
+                            () -> viewFallback.awaitRepair(resolved.tables().values(), pendingRowCount, deadline))) {
+                return new Planned(resolved, planner, root);
+            }
+            memory.close();
+        }
+    }
+
+    /// Returns the plan that replaces one whose views have failed.
+    private PlanNode admitTablePlan(
+            QueryPlanner planner, CinderException failure, QueryResources resources, OverloadControl.Ticket ticket) {
+        viewFallback.checkTableScan(planner.getViews(), failure);
+        PlanNode root = planner.createTablePlan();
+        admitPlan(planner.listTargets(root), List.of(), resources, ticket);
+        return root;
     }
 
     private void admitPlan(

@@ -24,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Refuses the queries for which the cluster has no time, before they send a scan. Thread-safe.
@@ -199,6 +200,21 @@ final class OverloadControl {
                 // The time of the pause is subtracted.
                 Duration elapsedTime = deadline.getElapsedTime();
                 startTime = isActive ? startTime.plus(elapsedTime) : startTime.minus(elapsedTime);
+            }
+        }
+
+        /// Returns false for a query that is not narrow. Otherwise it runs `wait`, during which other queries
+        /// can start.
+        boolean pauseIfNarrow(BooleanSupplier wait) {
+            if (!isNarrow) {
+                return false;
+            }
+            setActive(false);
+            concurrency.startWaiters();
+            try {
+                return wait.getAsBoolean();
+            } finally {
+                setActive(true);
             }
         }
 

@@ -340,10 +340,15 @@ final class QueryTemplate {
         return new Instance(root, targets);
     }
 
-    /// Returns what the planner needs to read the table in place of the view.
+    /// Returns what the planner needs to read the view, or the table in its place.
     ResolvedQuery resolveQuery(List<Constant> constants, ClusterSnapshot snapshot) {
         Map<String, TableSnapshot> tables = new HashMap<>();
         tables.put(table.getQualifiedName(), requireNonNull(snapshot.tables().get(tableIds.getFirst())));
+        if (view != null) {
+            tables.put(
+                    ViewRewriter.getSnapshotName(table.getQualifiedName(), view.getView()),
+                    requireNonNull(snapshot.tables().get(tableIds.getLast())));
+        }
         return new ResolvedQuery(
                 query.withConstants(constants),
                 plan,

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// The result of a query, whose operators start at the first read. Until it has returned a row, it can start them
@@ -58,7 +59,7 @@ final class RunningQuery implements QueryResult {
     private final long snapshotIndex;
     private final Queue<Plan> plans;
     private List<TableId> viewIds;
-    private final Plan baseTablePlan;
+    private final Function<CinderException, Plan> planBaseTables;
     private final MemoryAccount encodingMemory;
     private final QueryResources resources;
     private final OverloadControl.Ticket ticket;
@@ -68,16 +69,17 @@ final class RunningQuery implements QueryResult {
     /// The operators of the first plan, if they were started before the first read.
     private @Nullable Operator startedRoot;
 
+    private int restartCount;
     private boolean isClosed;
 
     /// @param plans each runs if the one before it lacks memory
-    /// @param baseTablePlan replaces them if they cannot read one of `viewIds`
+    /// @param planBaseTables replaces them, or throws, if they cannot read one of `viewIds`
     RunningQuery(
             List<ResultColumn> columns,
             long snapshotIndex,
             List<Plan> plans,
             List<TableId> viewIds,
-            Plan baseTablePlan,
+            Function<CinderException, Plan> planBaseTables,
             QueryResources resources,
             OverloadControl.Ticket ticket,
             MemoryArbiter arbiter) {
@@ -86,7 +88,7 @@ final class RunningQuery implements QueryResult {
         this.snapshotIndex = snapshotIndex;
         this.plans = new ArrayDeque<>(plans);
         this.viewIds = viewIds;
-        this.baseTablePlan = baseTablePlan;
+        this.planBaseTables = planBaseTables;
         this.encodingMemory = resources.getMemory().openChild();
         this.resources = resources;
         this.arbiter = arbiter;
@@ -202,7 +204,7 @@ final class RunningQuery implements QueryResult {
         }
         ticket.setActive(true);
         try {
-            ColumnBatch batch = computeFirstBatch();
+            ColumnBatch batch = runViewOrBaseTablePlans();
             ticket.recordFirstRows();
             return batch;
         } finally {
@@ -211,9 +213,9 @@ final class RunningQuery implements QueryResult {
     }
 
     private @Nullable ColumnBatch computeFirstBatch() {
-        for (int restartCount = 0; ; restartCount++) {
+        for (; ; restartCount++) {
             try {
-                return runViewOrBaseTablePlans(restartCount > 0);
+                return runPlans(restartCount > 0);
             } catch (CinderException failure) {
                 boolean lacksMemory = failure.getCode() == ErrorCode.OVERLOADED;
                 boolean canRestartHelp =
@@ -231,18 +233,18 @@ final class RunningQuery implements QueryResult {
         }
     }
 
-    private @Nullable ColumnBatch runViewOrBaseTablePlans(boolean isRestart) {
+    private @Nullable ColumnBatch runViewOrBaseTablePlans() {
         try {
-            return runPlans(isRestart);
+            return computeFirstBatch();
         } catch (CinderException failure) {
             if (viewIds.isEmpty() || !ViewRewriter.canBaseTableHelp(failure)) {
                 throw failure;
             }
             discardExecution();
             plans.clear();
-            plans.add(baseTablePlan);
+            plans.add(planBaseTables.apply(failure));
             viewIds = List.of();
-            return runPlans(isRestart);
+            return computeFirstBatch();
         }
     }
 

@@ -19,11 +19,13 @@ import java.util.TreeMap;
 /// @param remainder only the base partitions with uncovered rows, in which tablets without any have the version 0
 /// @param gaps for the tablets of `remainder` that are partly covered
 /// @param hasNegativeRows see [ViewCoverage]
+/// @param pendingRowCount the rows of `remainder` that the view will cover once it has applied its removals
 record CoveredRows(
         TableSnapshot viewPart,
         TableSnapshot remainder,
         Map<TabletId, TabletVersionRanges> gaps,
-        boolean hasNegativeRows) {
+        boolean hasNegativeRows,
+        long pendingRowCount) {
     /// `base` and `view` must be of one log index.
     ///
     /// @param selectedPartitions those of `base` that the scan may match
@@ -33,6 +35,7 @@ record CoveredRows(
         NavigableMap<Long, PartitionSnapshot> basePartitions = new TreeMap<>();
         Map<TabletId, TabletVersionRanges> gaps = new HashMap<>();
         boolean hasNegativeRows = false;
+        long pendingRowCount = 0;
         for (PartitionSnapshot partition : selectedPartitions) {
             long key = partition.descriptor().key();
             PartitionSnapshot viewPartition = view.partitions().get(key);
@@ -40,9 +43,10 @@ record CoveredRows(
                     viewPartition == null ? null : viewPartition.descriptor().viewCoverage();
             if (viewPartition == null
                     || coverage == null
-                    || coverage.hasPendingRemovals()
+                    || coverage.hasPendingRemovals(base.lastRemovalNumber())
                     || !coverage.basePartitionId().equals(partition.descriptor().id())) {
                 basePartitions.put(key, partition);
+                pendingRowCount += coverage == null ? 0 : partition.rowCount();
                 continue;
             }
             viewPartitions.put(
@@ -66,7 +70,8 @@ record CoveredRows(
                 new TableSnapshot(
                         base.descriptor(), base.logIndex(), base.layoutVersion(), basePartitions, base.removals()),
                 gaps,
-                hasNegativeRows);
+                hasNegativeRows,
+                pendingRowCount);
     }
 
     boolean hasRemainder() {

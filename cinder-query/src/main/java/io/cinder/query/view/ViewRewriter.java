@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCategory;
+import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.Column;
@@ -36,6 +37,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -58,6 +60,7 @@ public final class ViewRewriter {
     private final Set<Expression> zeroTests = Sets.newIdentityHashSet();
     private final Set<String> notes = new LinkedHashSet<>();
     private boolean isEnabled;
+    private long pendingRowCount;
     private final List<Candidate> usedCandidates = new ArrayList<>();
 
     /// @param tables by qualified name, and those of views by [#getSnapshotName]; it must be mutable
@@ -85,6 +88,30 @@ public final class ViewRewriter {
                 .map(candidate -> candidate.view().view().id())
                 .distinct()
                 .toList();
+    }
+
+    /// Returns the base rows that the plans may read only because a view has yet to apply a removal.
+    public long getPendingRowCount() {
+        return pendingRowCount;
+    }
+
+    /// Returns the base rows for which the plans read views, if all tablets of those can commit the flush that
+    /// replaces a lost buffer; otherwise 0.
+    public long countRecoverableRows(Predicate<NodeId> isAlive) {
+        boolean canFlush = usedCandidates.stream()
+                .flatMap(candidate -> candidate.rows().viewPart().partitions().values().stream())
+                .flatMap(partition -> partition.descriptor().tablets().stream())
+                .allMatch(tablet ->
+                        tablet.replicaNodeIds().stream().filter(isAlive).count() >= tablet.getMajorityCount());
+        return usedCandidates.stream()
+                .filter(_ -> canFlush)
+                .flatMap(candidate ->
+                        PartitionKeys.selectPartitions(
+                                getBaseTable(candidate.path()),
+                                candidate.getGather().getScan())
+                                .stream())
+                .mapToLong(PartitionSnapshot::rowCount)
+                .sum();
     }
 
     /// Returns nothing unless the plans have read one view once, and no base rows beside it.
@@ -222,6 +249,7 @@ public final class ViewRewriter {
                 List.of(),
                 0);
         CoveredRows rows = CoveredRows.divideRows(base, snapshot, partitions.get());
+        pendingRowCount = Math.max(pendingRowCount, rows.pendingRowCount());
         if (rows.viewPart().partitions().isEmpty() && rows.hasRemainder()) {
             throw new ViewMismatchException("it is still being built, or applying a removal");
         }

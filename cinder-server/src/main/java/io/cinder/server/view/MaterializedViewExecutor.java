@@ -10,6 +10,7 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.membership.Feature;
+import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.metadata.MaterializedView;
 import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.PartitionSnapshot;
@@ -60,6 +61,7 @@ public record MaterializedViewExecutor(QueryExecutor queries, MetadataClient met
             MaterializedView view,
             long uncoveredVersionCount,
             int incompletePartitionCount,
+            boolean isAvailable,
             long sizeBytes) {}
 
     @Override
@@ -195,7 +197,7 @@ public record MaterializedViewExecutor(QueryExecutor queries, MetadataClient met
                 .toList();
     }
 
-    private static StatementResult showViews(MaterializedViewStatement.Show show, StatementContext context) {
+    private StatementResult showViews(MaterializedViewStatement.Show show, StatementContext context) {
         String databaseName = context.resolveDatabaseName(show.databaseName());
         List<TableDescriptor> tables = listTables(databaseName, context).stream()
                 .filter(table -> context.getAccount().hasPrivilege(Privilege.SELECT, databaseName, table.getName()))
@@ -220,7 +222,11 @@ public record MaterializedViewExecutor(QueryExecutor queries, MetadataClient met
         return new ResultTable<ListedView>()
                 .addText("Name", listed -> listed.view().name())
                 .addText("TableName", listed -> listed.table().getName())
-                .addText("State", listed -> listed.incompletePartitionCount() == 0 ? "COMPLETE" : "BUILDING")
+                .addText(
+                        "State",
+                        listed -> !listed.isAvailable()
+                                ? "UNAVAILABLE"
+                                : listed.incompletePartitionCount() == 0 ? "COMPLETE" : "BUILDING")
                 .addNumber("IncompletePartitions", ListedView::incompletePartitionCount)
                 .addNumber("UncoveredVersions", ListedView::uncoveredVersionCount)
                 .addText(
@@ -231,8 +237,7 @@ public record MaterializedViewExecutor(QueryExecutor queries, MetadataClient met
                 .createResult(views, show.filter());
     }
 
-    private static ListedView describeView(
-            TableSnapshot base, MaterializedView view, TableSnapshot snapshot, long sizeBytes) {
+    private ListedView describeView(TableSnapshot base, MaterializedView view, TableSnapshot snapshot, long sizeBytes) {
         long versionCount = 0;
         int partitionCount = 0;
         for (PartitionSnapshot partition : base.partitions().values()) {
@@ -240,14 +245,25 @@ public record MaterializedViewExecutor(QueryExecutor queries, MetadataClient met
                     snapshot.partitions().get(partition.descriptor().key());
             ViewCoverage coverage =
                     viewPartition == null ? null : viewPartition.descriptor().viewCoverage();
-            partitionCount += coverage == null || coverage.needsRepair() ? 1 : 0;
-            versionCount += coverage == null || coverage.hasPendingRemovals()
+            boolean isReadable = coverage != null && !coverage.hasPendingRemovals(base.lastRemovalNumber());
+            partitionCount +=
+                    coverage == null || !isReadable || !coverage.gaps().isEmpty() ? 1 : 0;
+            versionCount += coverage == null || !isReadable
                     ? Arrays.stream(partition.tabletVersions()).sum()
                     : coverage.gaps().stream()
                             .mapToLong(TabletVersionRanges::countVersions)
                             .sum();
         }
-        return new ListedView(base.descriptor(), view, versionCount, partitionCount, sizeBytes);
+        return new ListedView(base.descriptor(), view, versionCount, partitionCount, isAvailable(snapshot), sizeBytes);
+    }
+
+    /// Returns whether each tablet has a live replica.
+    private boolean isAvailable(TableSnapshot view) {
+        return view.partitions().values().stream()
+                .flatMap(partition -> partition.descriptor().tablets().stream())
+                .allMatch(tablet -> tablet.replicaNodeIds().stream()
+                        .flatMap(nodeId -> metadata.findCachedNode(nodeId).stream())
+                        .anyMatch(node -> node.state() == NodeState.ALIVE));
     }
 
     private static String listHashColumns(TableSchema schema) {

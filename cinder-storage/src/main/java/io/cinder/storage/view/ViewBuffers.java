@@ -184,10 +184,8 @@ public final class ViewBuffers {
             }
             if (isSlowTick) {
                 buffer.findHole().ifPresent(position -> requestFlush(buffer, position));
-                buffer.hotKeys
-                        .takeReports(buffer.tabletId, scheduler.getNanoTime())
-                        .forEach(this::sendCommand);
             }
+            buffer.hotKeys.takeReports(buffer.tabletId, scheduler.getNanoTime()).forEach(this::sendCommand);
         }
         deltas.expireDeltas(SNAPSHOT_RETENTION);
         limitMemory();

@@ -46,7 +46,7 @@ record ViewDatabase(TestCluster cluster, String name) {
     }
 
     boolean isComplete() {
-        return cluster.queryRows(name, "SHOW MATERIALIZED VIEWS WHERE State = 'BUILDING'")
+        return cluster.queryRows(name, "SHOW MATERIALIZED VIEWS WHERE State <> 'COMPLETE'")
                 .isEmpty();
     }
 

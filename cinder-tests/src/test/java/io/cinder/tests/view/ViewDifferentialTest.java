@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Changes a table at random, and compares random queries with and without its materialized views after each change.
@@ -102,8 +103,8 @@ class ViewDifferentialTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2})
-    void answersLikeBaseTable(long seed) {
+    @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+    void answersLikeBaseTable(long seed, boolean flushesViews) {
         var random = new Random(seed + Long.getLong("cinder.seed", 0));
         pushRows(random);
         VIEWS.forEach(view -> database.executeSql("CREATE MATERIALIZED VIEW " + view));
@@ -116,18 +117,19 @@ class ViewDifferentialTest {
                 database.compareQuery(query);
                 rewrittenCount += database.explainQuery(query).contains("' is used") ? 1 : 0;
             }
-            changeTable(random);
+            changeTable(random, flushesViews);
         }
         assertThat(rewrittenCount).isGreaterThan(STEP_COUNT * QUERIES_PER_STEP / 8);
     }
 
     /// `id + 0` keeps the second operand on the base table, at the same snapshot.
-    @Test
-    void equalsBaseTableWhileLoadsCommit() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void equalsBaseTableWhileLoadsCommit(boolean flushesViews) {
         var random = new Random(3);
         CompletableFuture<?> changes = CompletableFuture.runAsync(() -> {
             for (int step = 0; step < 3 * STEP_COUNT; step++) {
-                changeTable(random);
+                changeTable(random, flushesViews);
                 if (step == 3) {
                     database.executeSql("CREATE MATERIALIZED VIEW " + VIEWS.getFirst());
                 }
@@ -146,8 +148,9 @@ class ViewDifferentialTest {
     }
 
     /// Skewed totals let the replica answer from its cached groups, until another product overtakes them.
-    @Test
-    void ranksGroupsLikeBaseTable() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ranksGroupsLikeBaseTable(boolean flushesViews) {
         var random = new Random(4);
         database.executeSql("CREATE MATERIALIZED VIEW " + VIEWS.getFirst());
         String top = "SELECT sku, %s FROM sales WHERE store = 1 GROUP BY sku ORDER BY 2 DESC, 1 LIMIT 3";
@@ -161,7 +164,7 @@ class ViewDifferentialTest {
                         .formatted(count, addNulls(random, rank), addNulls(random, amount)));
             }
             database.pushRows("sales", "batch-" + step, csv.toString());
-            if (step % 3 == 0) {
+            if (flushesViews && step % 3 == 0) {
                 database.flushViews();
             }
             if (step == STEP_COUNT) {
@@ -174,7 +177,8 @@ class ViewDifferentialTest {
                     Pattern.compile("scannedRows=\\d{3}").matcher(profile).find());
             List.of("COUNT(*)", "SUM(amount)").forEach(total -> database.queryView("products", top.formatted(total)));
         }
-        assertThat(readsAllRows).containsExactlyInAnyOrder(true, false);
+        // Without a flush, the tablet has no rows to read.
+        assertThat(readsAllRows).containsAll(flushesViews ? List.of(true, false) : List.of(false));
     }
 
     /// The third day has other favorites, which the top groups of the days then cannot rank.
@@ -203,15 +207,21 @@ class ViewDifferentialTest {
         }
     }
 
-    private void changeTable(Random random) {
-        switch (labels.isEmpty() ? -1 : random.nextInt(11)) {
+    private void changeTable(Random random, boolean flushesViews) {
+        switch (labels.isEmpty() ? -1 : random.nextInt(flushesViews ? 11 : 10)) {
             case 0, 1 ->
                 database.executeSql("DELETE FROM sales WHERE "
                         + drawElement(random, CONDITIONS).replace("s.", "") + " AND id % 3 <> 0");
             case 2 -> database.executeSql("DELETE FROM sales WHERE store = " + random.nextInt(4));
             case 3 -> database.sendSql("REVERT LOAD WHERE LABEL = '%s'".formatted(drawElement(random, labels)));
             case 4 -> database.executeSql("INSERT OVERWRITE TABLE sales SELECT * FROM sales WHERE id % 5 <> 0");
-            case 5 -> database.flushViews();
+            case 5 -> {
+                if (flushesViews) {
+                    database.flushViews();
+                } else {
+                    pushRows(random);
+                }
+            }
             default -> pushRows(random);
         }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.cluster.LocalProcess;
 import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.Waits;
 import java.io.IOException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class ViewFaultTest {
     private static final String TOTALS = "SELECT store, SUM(amount) FROM sales GROUP BY store";
+    private static final String FALLBACKS = "cinder_view_unreadable_total";
     private static final int STORE_COUNT = 50;
 
     /// The table has one replica on one node, and the view one bucket on each node, so the kill loses deltas.
@@ -46,12 +48,63 @@ class ViewFaultTest {
                     .anyMatch(line -> line.startsWith("cinder_query_scan_requests_total{reason=\"first\"}"))
                     .noneMatch(line -> line.startsWith("cinder_query_scan_requests_total{reason=\"retry\"}"));
 
+            Waits.waitUntil("the view is incomplete", TestCluster.TIMEOUT, () -> !database.isComplete());
+
             viewNode.launch();
-            database.flushViews();
             database.waitUntilComplete();
+            Waits.waitUntil("the view answers without its table", TestCluster.TIMEOUT, () -> {
+                double fallbackCount = sumMetric(cluster, FALLBACKS);
+                database.compareQuery(TOTALS);
+                return sumMetric(cluster, FALLBACKS) == fallbackCount;
+            });
             assertThat(database.queryView("totals", TOTALS))
                     .hasSize(STORE_COUNT)
                     .allMatch(row -> row.endsWith("|2"));
         }
+    }
+
+    /// The tablets subtract the removed rows while the deltas that have them are still buffered.
+    @Test
+    void computesLostDeltasWithoutGapAfterRemoval() throws IOException {
+        try (TestCluster cluster = TestCluster.start()) {
+            ViewDatabase database = ViewDatabase.create(
+                    cluster,
+                    "CREATE TABLE sales (store INT, amount INT) DISTRIBUTED BY HASH(store) BUCKETS 2",
+                    "CREATE MATERIALIZED VIEW totals DISTRIBUTED BY HASH(store) BUCKETS 4 AS " + TOTALS);
+            // A replica would compute a few deltas by itself.
+            for (int batch = 0; batch < 20; batch++) {
+                database.pushRows(
+                        "sales",
+                        "batch-" + batch,
+                        IntStream.range(0, STORE_COUNT)
+                                .mapToObj("%1$d,1\n%1$d,2\n"::formatted)
+                                .collect(Collectors.joining()));
+            }
+            database.executeSql("DELETE FROM sales WHERE amount = 1");
+            database.waitUntilComplete();
+
+            cluster.getNodes().forEach(LocalProcess::kill);
+            cluster.getNodes().forEach(LocalProcess::launch);
+            cluster.getNodes().forEach(LocalProcess::waitUntilReady);
+            database.flushViews();
+
+            assertThat(database.queryView("totals", TOTALS))
+                    .hasSize(STORE_COUNT)
+                    .allMatch(row -> row.endsWith("|40"));
+            assertThat(sumMetric(cluster, "cinder_view_repairs_total")).isZero();
+            assertThat(sumMetric(cluster, FALLBACKS)).isZero();
+        }
+    }
+
+    private static double sumMetric(TestCluster cluster, String prefix) {
+        cluster.getNodes().forEach(LocalProcess::waitUntilReady);
+        return IntStream.range(0, cluster.getNodes().size())
+                .boxed()
+                .flatMap(index -> cluster.sendRequest(index, RawRequest.ofGet("/metrics"))
+                        .body()
+                        .lines())
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+                .sum();
     }
 }

@@ -1,0 +1,90 @@
+package io.cinder.query.engine;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.math.LongMath;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TableId;
+import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.metadata.TableSnapshot;
+import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.node.PeerHealth;
+import io.cinder.query.view.ViewRewriter;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
+import java.util.Collection;
+
+/// Keeps the queries of a materialized view from its table while that costs more than the wait for the view.
+/// Thread-safe.
+///
+/// A view is unreadable for about a second after a removal or the loss of a buffer. Thousands of scans of a large table
+/// would overload the cluster for much longer, and delay the repair.
+final class ViewFallback {
+    /// What one thread needs for a row of the table. A query waits no longer than its scan would take that way.
+    private static final long NANOS_PER_ROW = 5;
+
+    private static final Duration MAX_WAIT = Duration.ofSeconds(10);
+
+    /// A table that takes this long is not read in place of a lost buffer.
+    private static final Duration MAX_REPLACING_SCAN_TIME = Duration.ofSeconds(1);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private record Removal(TableId tableId, long sequenceNumber) {}
+
+    private final Scheduler scheduler;
+    private final PeerHealth peers;
+    private final Cache<Removal, Long> firstWaitNanos =
+            CacheBuilder.newBuilder().maximumSize(1_000).build();
+    private final Counter decisionCount;
+
+    ViewFallback(NodeContext node, PrometheusRegistry registry) {
+        scheduler = node.environment().scheduler();
+        peers = node.peerHealth();
+        decisionCount = Counter.builder()
+                .name("cinder_view_unreadable_total")
+                .help("Times that a query could not read its materialized view, by outcome: waited, refused or table")
+                .labelNames("outcome")
+                .withoutExemplars()
+                .register(registry);
+    }
+
+    /// Blocks briefly and returns true if the query should take another snapshot, in which its views may have
+    /// applied their removals. The limit counts from the first such query, so a long repair delays only the first
+    /// ones.
+    boolean awaitRepair(Collection<TableSnapshot> tables, long pendingRowCount, QueryDeadline deadline) {
+        long maxWaitNanos = Math.min(MAX_WAIT.toNanos(), LongMath.saturatedMultiply(NANOS_PER_ROW, pendingRowCount));
+        long nowNanos = scheduler.getNanoTime();
+        boolean waits = maxWaitNanos >= POLL_INTERVAL.toNanos()
+                && deadline.getElapsedTime().toNanos() < maxWaitNanos
+                && tables.stream()
+                        .filter(table -> !table.removals().isEmpty())
+                        .map(table -> new Removal(table.descriptor().id(), table.lastRemovalNumber()))
+                        .anyMatch(removal -> nowNanos - firstWaitNanos.asMap().computeIfAbsent(removal, _ -> nowNanos)
+                                < maxWaitNanos);
+        if (waits) {
+            decisionCount.labelValues("waited").inc();
+            deadline.waitUntil(() -> scheduler.getNanoTime() - nowNanos >= POLL_INTERVAL.toNanos());
+        }
+        return waits;
+    }
+
+    /// Throws a retryable error instead of letting the table replace the views that `views` has used.
+    void checkTableScan(ViewRewriter views, CinderException failure) {
+        boolean isTransient = failure.getCode() == ErrorCode.VERSION_NOT_AVAILABLE
+                || failure.getCode() == ErrorCode.REPLICA_NOT_FOUND
+                || failure.getCode() == ErrorCode.UNREACHABLE;
+        long rowCount = views.countRecoverableRows(nodeId -> peers.getStatus(nodeId) != PeerHealth.Status.DOWN);
+        boolean isRefused = isTransient && rowCount > MAX_REPLACING_SCAN_TIME.toNanos() / NANOS_PER_ROW;
+        decisionCount.labelValues(isRefused ? "refused" : "table").inc();
+        if (isRefused) {
+            throw new CinderException(
+                    ErrorCode.OVERLOADED,
+                    "No replica has the recent rows of the materialized view, which are being computed again, and its table has rowCount=%d; retry in a few seconds"
+                            .formatted(rowCount),
+                    failure);
+        }
+    }
+}
