@@ -21,7 +21,7 @@ fast one. The cost is that older passwords must be set again for MySQL 9 clients
 
 Storing arbitrary bounds would have changed routing, pruning and retention. Bounds now only select the period. The danger is
 in the names: a table may call the day before 8 January `p20270108`, and its `DROP PARTITION` script would then remove the
-wrong day, so such a name is refused. `partition_live_number` is refused too: with gaps between partitions, a TTL drops more.
+wrong day, so such a name is refused. `partition_live_number` is not translated to a TTL, which drops more where partitions have gaps; since 0.4.0 it has a rule of its own.
 
 ## CPU time of a query
 

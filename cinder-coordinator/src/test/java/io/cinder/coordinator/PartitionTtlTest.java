@@ -3,6 +3,7 @@ package io.cinder.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.schema.Values;
+import io.cinder.protocol.metadata.PartitionLiveNumber;
 import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.AbortTransaction;
@@ -95,6 +96,26 @@ class PartitionTtlTest {
         assertThat(cluster.call(retry)).isInstanceOf(CommitTransaction.Committed.class);
         cluster.advanceSeconds(14);
         assertThat(cluster.readTable(table).partitions()).containsOnlyKeys(computeKey(0));
+    }
+
+    @Test
+    void keepsTheLiveNumberOfPartitionsAcrossGapsAndAllOfTheFuture() {
+        TableDescriptor counted = cluster.createTable(
+                CoordinatorFixture.defineTable("counted", 1, Map.of(PartitionLiveNumber.PROPERTY, "2")));
+        for (int dayOffset : new int[] {-300, -200, -100, 5, 6}) {
+            cluster.commitLoad(counted, null, computeKey(dayOffset));
+        }
+        cluster.prepareLoad(counted, null, computeKey(-1));
+        cluster.advanceSeconds(120);
+        assertThat(cluster.readTable(counted).partitions())
+                .containsKeys(computeKey(-200), computeKey(-100), computeKey(5), computeKey(6))
+                .doesNotContainKey(computeKey(-300));
+
+        cluster.commitLoad(counted, null, computeKey(0));
+        cluster.advanceSeconds(12);
+        assertThat(cluster.readTable(counted).partitions())
+                .containsKey(computeKey(-100))
+                .doesNotContainKey(computeKey(-200));
     }
 
     private long computeKey(int dayOffset) {

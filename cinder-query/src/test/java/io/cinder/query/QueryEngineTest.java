@@ -241,6 +241,17 @@ class QueryEngineTest {
     }
 
     @Test
+    void advisesAnExportOnlyForAJoinThatExceedsTheLimit() {
+        String pairs = "(SELECT a.value x, b.value y, a.day, b.day z FROM t a, t b LIMIT 1000000)";
+        assertThatThrownBy(
+                        () -> cluster.queryRows("SELECT * FROM %1$s l FULL JOIN %1$s r USING (x, y)".formatted(pairs)))
+                .hasMessageContainingAll("maxQueryMemoryBytes", "INSERT INTO FILES");
+        assertThatThrownBy(() -> cluster.queryRows("SELECT * FROM t a, t b ORDER BY 1"))
+                .hasMessageContaining("maxQueryMemoryBytes")
+                .hasMessageNotContaining("join");
+    }
+
+    @Test
     void releasesMemoryAfterQueryExceedsLimit() {
         for (int attempt = 0; attempt < 3; attempt++) {
             assertThatThrownBy(() -> cluster.queryRows("SELECT * FROM t a, t b ORDER BY 1"))

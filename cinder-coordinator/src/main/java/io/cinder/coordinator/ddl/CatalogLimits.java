@@ -4,6 +4,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.KeyTableRules;
 import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.PartitionLiveNumber;
 import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.Stripes;
 import io.cinder.protocol.metadata.TableDefinition;
@@ -36,6 +37,7 @@ public final class CatalogLimits {
         KeyTableRules.checkSchema(definition.schema());
         var _ = definition.findLabelRetention();
         var _ = PartitionTtl.findIn(definition);
+        var _ = PartitionLiveNumber.findIn(definition);
     }
 
     static void checkNewView(Catalog catalog, String name) {

@@ -16,6 +16,7 @@ import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.Values;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.ddl.StagingTable;
+import io.cinder.protocol.metadata.PartitionLiveNumber;
 import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.TableDefinition;
 import java.time.Duration;
@@ -27,7 +28,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/// Drops the partitions that are older than their table's [PartitionTtl], and abandoned [StagingTable]s.
+/// Drops the partitions that are older than their table's [PartitionTtl] or [PartitionLiveNumber] allows, and abandoned
+/// [StagingTable]s.
 /// Confined to the event loop.
 ///
 /// Age counts from the [ExpiryClock] or from the end of the newest partition with a commit, whichever is earlier. So
@@ -97,10 +99,9 @@ public final class PartitionExpirer implements LeaderTask {
             return Stream.empty();
         }
         List<PartitionState> expired = catalog.streamTables()
-                .filter(table ->
-                        PartitionTtl.findIn(table.getDescriptor().definition()).isPresent()
-                                && !table.isStaged()
-                                && !hasFileLoad.test(table.getId()))
+                .filter(table -> hasRetention(table.getDescriptor().definition())
+                        && !table.isStaged()
+                        && !hasFileLoad.test(table.getId()))
                 .flatMap(table -> table.copyPartitions().stream()
                         .filter(PartitionExpirer::hasPeriod)
                         .takeWhile(
@@ -113,17 +114,27 @@ public final class PartitionExpirer implements LeaderTask {
                         new CatalogCommands.ExpirePartition(partition.getTable().getId(), partition.getKey()));
     }
 
+    private static boolean hasRetention(TableDefinition table) {
+        return PartitionTtl.findIn(table).isPresent()
+                || PartitionLiveNumber.findIn(table).isPresent();
+    }
+
     /// A restored table keeps the age of its snapshot, and so all its rows, until its first load.
     private Instant getTableTime(TableState table, Instant time) {
         return restoredTables.findFrozenTime(table).filter(time::isAfter).orElse(time);
     }
 
-    /// Returns a test for the partitions that are older than the table's TTL at `time`.
+    /// Returns a test for the partitions that are older than the table's retention at `time`.
     ///
     /// @param canBeNewest selects the partitions from whose end the age may count
     static Predicate<PartitionState> createExpiryTest(
             TableState table, Instant time, Predicate<PartitionState> canBeNewest) {
         TableDefinition definition = table.getDescriptor().definition();
+        LocalDateTime now = LocalDateTime.ofInstant(time, definition.getTimeZone());
+        Optional<Integer> liveNumber = PartitionLiveNumber.findIn(definition);
+        if (liveNumber.isPresent()) {
+            return createCountTest(table, now, liveNumber.get());
+        }
         Optional<PartitionTtl> ttl = PartitionTtl.findIn(definition);
         Optional<PartitionState> newest = table.copyPartitions().reversed().stream()
                 .filter(canBeNewest)
@@ -135,10 +146,21 @@ public final class PartitionExpirer implements LeaderTask {
         PartitionUnit unit = requireNonNull(definition.schema().partitioning()).unit();
         Function<PartitionState, LocalDateTime> getEnd =
                 partition -> unit.getPeriodEnd(Values.decodeDateTime(partition.getKey()));
-        LocalDateTime now = LocalDateTime.ofInstant(time, definition.getTimeZone());
         LocalDateTime cutoff = Comparators.min(now, getEnd.apply(newest.get()))
                 .minus(ttl.get().amount(), ttl.get().unit());
         return partition -> hasPeriod(partition) && !getEnd.apply(partition).isAfter(cutoff);
+    }
+
+    /// Neither a partition of the future nor one without a commit counts, so these cannot displace current data.
+    private static Predicate<PartitionState> createCountTest(TableState table, LocalDateTime now, int liveNumber) {
+        long oldestLiveKey = table.copyPartitions().reversed().stream()
+                .filter(partition -> hasPeriod(partition) && partition.hasCommits())
+                .mapToLong(PartitionState::getKey)
+                .filter(key -> key <= Values.encodeDateTime(now))
+                .skip(liveNumber - 1L)
+                .findFirst()
+                .orElse(Long.MIN_VALUE);
+        return partition -> hasPeriod(partition) && partition.getKey() < oldestLiveKey;
     }
 
     private static boolean hasPeriod(PartitionState partition) {

@@ -120,7 +120,7 @@ public final class RecycleBinCommands {
                 .test(partition)) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "The partition would expire again at once; raise the partition_ttl of table '%s' first"
+                    "The partition would expire again at once; raise the partition_ttl or partition_live_number of table '%s' first"
                             .formatted(name));
         }
     }

@@ -116,6 +116,10 @@ public final class SchemaChanges {
         Map<String, String> properties = new TreeMap<>(current.properties());
         for (AlterColumns.Change change : command.changes()) {
             switch (change) {
+                case AlterColumns.Add add
+                when add.ifNotExists() && editor.findColumn(add.column().name()).isPresent() -> {}
+                case AlterColumns.Drop drop
+                when drop.ifExists() && editor.findColumn(drop.columnName()).isEmpty() -> {}
                 case AlterColumns.Add add -> addColumn(editor, add, properties);
                 case AlterColumns.Widen widen -> widenColumn(table, editor, widen, properties);
                 case AlterColumns.Rename rename -> renameColumn(editor, rename);
@@ -130,6 +134,10 @@ public final class SchemaChanges {
         }
 
         var edited = new TableDefinition(current.name(), editor.buildSchema(), current.replicaCount(), properties);
+        if (!command.changes().isEmpty()
+                && edited.schema().version() == current.schema().version()) {
+            return;
+        }
         KeyTableRules.checkSchema(edited.schema());
         // A new name moves no column.
         TableDefinition altered =

@@ -14,10 +14,18 @@ public record AlterColumns(UUID requestId, TableId tableId, List<Change> changes
 
     /// @param column the coordinator replaces its ID
     @TypeId(1)
-    public record Add(Column column, @Nullable String comment) implements Change {}
+    public record Add(Column column, @Nullable String comment, boolean ifNotExists) implements Change {
+        public Add(Column column, @Nullable String comment) {
+            this(column, comment, /* ifNotExists= */ false);
+        }
+    }
 
     @TypeId(2)
-    public record Drop(String columnName) implements Change {}
+    public record Drop(String columnName, boolean ifExists) implements Change {
+        public Drop(String columnName) {
+            this(columnName, /* ifExists= */ false);
+        }
+    }
 
     /// @param column the coordinator ignores its ID
     /// @param hasAttributes whether the statement gives a nullability or a default. Only `NOT NULL` can go.

@@ -22,7 +22,8 @@ public enum Feature {
     /// Snapshots with only the changed tables of the catalog, and only the changed tablets of a partition.
     CATALOG_DELTAS(FeatureLevel.LEVEL_4, "An incremental catalog"),
 
-    /// `AlterColumns.Rename`, and an `AlterColumns.Widen` that drops `NOT NULL` or changes another type than a string,
+    /// `AlterColumns.Rename`, `ifNotExists` and `ifExists` of column changes, and an `AlterColumns.Widen` that drops
+    /// `NOT NULL` or changes another type than a string,
     /// with `Column.predecessor`.
     COLUMN_CHANGES(FeatureLevel.LEVEL_4, "This column change"),
 
@@ -55,6 +56,9 @@ public enum Feature {
 
     /// A node's files `data/N.pack`, and packs in checkpoints and in repairs.
     PACK_FILES(FeatureLevel.LEVEL_4, "A pack file"),
+
+    /// The table property `partition_live_number`.
+    PARTITION_LIVE_NUMBER(FeatureLevel.LEVEL_4, "partition_live_number"),
 
     /// `PushBatch` and `ExpireHistoryPage`; one version change per log entry, with the records of its partitions in
     /// batches; `isOnePhase` of label records; and `PARTITION_POSITION` records of routine loads.

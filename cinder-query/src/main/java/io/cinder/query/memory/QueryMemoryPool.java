@@ -12,6 +12,7 @@ import io.cinder.core.memory.MemoryReservation;
 public final class QueryMemoryPool {
     /// Starts the refusal of a query whose own parts fill a node. Other nodes recognize it, so it must not change.
     private static final String OVERSIZED_PREFIX = "The query and its scans on one node need more than ";
+    private static final String QUERY_LIMIT_PREFIX = "The query needs more than maxQueryMemoryBytes=";
 
     private final MemoryPool pool;
     private final AtomicLongMap<Long> bytesByQueryId = AtomicLongMap.create();
@@ -48,6 +49,15 @@ public final class QueryMemoryPool {
                 : failure;
     }
 
+    /// Returns `failure` with `advice` if it means that the query itself is too large, and otherwise unchanged.
+    public static CinderException addAdvice(CinderException failure, String advice) {
+        String message = String.valueOf(failure.getMessage());
+        boolean isOversized = message.startsWith(QUERY_LIMIT_PREFIX) || message.startsWith(OVERSIZED_PREFIX);
+        return isOversized && !message.endsWith(advice)
+                ? new CinderException(failure.getCode(), message + ". " + advice, failure)
+                : failure;
+    }
+
     public long getUsedBytes() {
         return pool.getUsedBytes();
     }
@@ -81,8 +91,8 @@ public final class QueryMemoryPool {
         if (neededBytes > maxQueryBytes) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "The query needs more than maxQueryMemoryBytes=%d; add a filter or a LIMIT, or put the smaller table of a join last"
-                            .formatted(maxQueryBytes));
+                    "%s%d; add a filter or a LIMIT, or select fewer columns"
+                            .formatted(QUERY_LIMIT_PREFIX, maxQueryBytes));
         }
         boolean needsReserve =
                 deltaBytes > 0 && deltaBytes > pool.getAvailableBytes() - Math.min(neededBytes, reservedBytes);

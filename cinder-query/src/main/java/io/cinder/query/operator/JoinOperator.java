@@ -1,6 +1,8 @@
 package io.cinder.query.operator;
 
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.error.CinderException;
+import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.expression.Evaluator;
 import io.cinder.sql.expression.Expression;
@@ -15,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /// A hash join that holds the right input in memory and streams the left one. Without keys it is a nested loop.
 final class JoinOperator implements Operator {
+    private static final String LARGE_JOIN_ADVICE =
+            "A join holds its smaller input in the memory of one node: to join two "
+                    + "large tables, export them with INSERT INTO FILES and join the files in DuckDB or Spark (docs/exports.md)";
+
     private static final int NO_ROW = -1;
     private static final int[] ALL_ROWS = Vectors.createRange(0, BATCH_ROW_COUNT);
 
@@ -58,7 +64,11 @@ final class JoinOperator implements Operator {
     @Override
     public @Nullable ColumnBatch readBatch() {
         if (!isBuilt) {
-            buildTable();
+            try {
+                buildTable();
+            } catch (CinderException failure) {
+                throw QueryMemoryPool.addAdvice(failure, LARGE_JOIN_ADVICE);
+            }
             isBuilt = true;
         }
         ColumnBatch batch = output.readBatch();

@@ -18,6 +18,7 @@ import io.cinder.protocol.ddl.SetBucketCount;
 import io.cinder.protocol.ddl.SetTableProperties;
 import io.cinder.protocol.ddl.TruncateTable;
 import io.cinder.protocol.membership.Feature;
+import io.cinder.protocol.metadata.PartitionLiveNumber;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.user.Grant;
@@ -142,7 +143,10 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
             changes.add(
                     switch (change) {
                         case DdlStatement.AddColumn add ->
-                            new AlterColumns.Add(ColumnDefaults.normalizeColumn(add.column(), zone), add.comment());
+                            new AlterColumns.Add(
+                                    ColumnDefaults.normalizeColumn(add.column(), zone),
+                                    add.comment(),
+                                    checkCondition(add.ifNotExists(), context));
                         case DdlStatement.ModifyColumn modify ->
                             new AlterColumns.Widen(
                                     CurrentTimeDefault.isUsedBy(modify.column())
@@ -155,16 +159,28 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
                                     context.readCatalog().featureLevel());
                             yield new AlterColumns.Rename(rename.name(), rename.newName());
                         }
-                        case DdlStatement.DropColumn drop -> new AlterColumns.Drop(drop.name());
+                        case DdlStatement.DropColumn drop ->
+                            new AlterColumns.Drop(drop.name(), checkCondition(drop.ifExists(), context));
                     });
         }
         return new AlterColumns(requestId, table.id(), changes);
+    }
+
+    /// Returns `isConditional`, or throws at a feature level whose coordinators would ignore it.
+    private static boolean checkCondition(boolean isConditional, StatementContext context) {
+        if (isConditional) {
+            Feature.COLUMN_CHANGES.checkEnabled(context.readCatalog().featureLevel());
+        }
+        return isConditional;
     }
 
     private static DdlCommand createPropertyChanges(
             DdlStatement.SetProperties statement, UUID requestId, StatementContext context) {
         authorizeTable(statement.table(), context);
         Map<String, String> properties = new TreeMap<>(statement.properties());
+        if (properties.containsKey(PartitionLiveNumber.PROPERTY)) {
+            Feature.PARTITION_LIVE_NUMBER.checkEnabled(context.readCatalog().featureLevel());
+        }
         int replicaCount = TableProperties.removeReplicaCount(properties).orElse(0);
         TableProperties.normalizeChanges(properties);
         return new SetTableProperties(

@@ -7,6 +7,7 @@ import static io.cinder.core.schema.DataType.STRING;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.DatabaseDescriptor;
+import io.cinder.protocol.metadata.MaterializedView;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.query.QueryEngine;
@@ -51,6 +52,7 @@ public final class InformationSchema {
                         .measureTables(listVisible(session, VisibleRelation::listRelations)).stream()
                                 .filter(measured -> matchesFilters(measured.table(), filters))));
         registerTable("VIEWS", defineViews(), VisibleView::listViews);
+        registerTable("MATERIALIZED_VIEWS", defineMaterializedViews(), InformationSchema::listMaterializedViews);
         registerColumnTable("COLUMNS", defineColumns(), VisibleRelation::listColumns);
         registerColumnTable("STATISTICS", defineStatistics(), VisibleRelation::listSortColumns);
         registerTable(
@@ -127,6 +129,27 @@ public final class InformationSchema {
                 .addText("IS_UPDATABLE", _ -> "NO")
                 .addText("DEFINER", view -> view.definition().definer() + "@%")
                 .addText("SECURITY_TYPE", _ -> "DEFINER");
+    }
+
+    private record VisibleMaterializedView(VisibleTable table, MaterializedView view) {}
+
+    private static List<VisibleMaterializedView> listMaterializedViews(Catalog catalog, UserAccount account) {
+        return VisibleTable.listTables(catalog, account).stream()
+                .flatMap(table -> table.descriptor().materializedViews().stream()
+                        .map(view -> new VisibleMaterializedView(table, view)))
+                .toList();
+    }
+
+    /// The main columns of StarRocks' table, which dbt reads. `ROLLUP` is its name for a view that loads maintain.
+    private static ResultTable<VisibleMaterializedView> defineMaterializedViews() {
+        return new ResultTable<VisibleMaterializedView>()
+                .addText("TABLE_SCHEMA", visible -> visible.table().databaseName())
+                .addText("TABLE_NAME", visible -> visible.view().name())
+                .addText("REFRESH_TYPE", _ -> "ROLLUP")
+                .addText("IS_ACTIVE", _ -> "true")
+                .addText(
+                        "MATERIALIZED_VIEW_DEFINITION",
+                        visible -> visible.view().sql());
     }
 
     private static ResultTable<VisibleColumn> defineColumnIdentity() {

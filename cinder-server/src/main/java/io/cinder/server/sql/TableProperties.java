@@ -11,6 +11,7 @@ import io.cinder.core.schema.TableSchema;
 import io.cinder.format.OptionReader;
 import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.metadata.ColumnOrder;
+import io.cinder.protocol.metadata.PartitionLiveNumber;
 import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.sql.statement.CreateTableFormatter;
@@ -36,6 +37,7 @@ public final class TableProperties {
     private static final List<String> ALTERABLE_KEYS = List.of(
             TableDefinition.UNLABELLED_LOADS_PROPERTY,
             TableDefinition.LABEL_RETENTION_PROPERTY,
+            PartitionLiveNumber.PROPERTY,
             PartitionTtl.PROPERTY,
             ColumnOrder.PROPERTY);
 
@@ -44,6 +46,7 @@ public final class TableProperties {
             TableDefinition.TIME_ZONE_PROPERTY,
             TableDefinition.LABEL_RETENTION_PROPERTY,
             TableDefinition.SHARED_TABLETS_PROPERTY,
+            PartitionLiveNumber.PROPERTY,
             PartitionTtl.PROPERTY);
 
     private TableProperties() {}
@@ -73,6 +76,9 @@ public final class TableProperties {
         }
         checkDistribution(statement.schema(), properties);
         checkFlags(properties);
+        if (properties.containsKey(PartitionLiveNumber.PROPERTY)) {
+            Feature.PARTITION_LIVE_NUMBER.checkEnabled(featureLevel);
+        }
 
         properties.putAll(statement.comments());
         TableSchema schema = normalizeDefaults(statement.schema(), parseTimeZone(properties));
@@ -81,6 +87,7 @@ public final class TableProperties {
 
     /// Checks the properties of `ALTER TABLE ... SET`, and converts them to their stored form.
     static void normalizeChanges(Map<String, String> changes) {
+        changes.replace(PartitionLiveNumber.PROPERTY, PartitionLiveNumber.UNLIMITED, "");
         changes.computeIfPresent(ColumnOrder.PROPERTY, (key, value) -> {
             OptionReader.checkOption(
                     value.equalsIgnoreCase(ColumnOrder.CONFIRMED_VALUE),

@@ -137,12 +137,14 @@ public final class DdlParser {
             return List.of(parseModifiedColumn(tokens));
         }
         if (tokens.accept("DROP COLUMN")) {
-            return List.of(new DdlStatement.DropColumn(tokens.parseIdentifier()));
+            boolean ifExists = tokens.accept("IF EXISTS");
+            return List.of(new DdlStatement.DropColumn(tokens.parseIdentifier(), ifExists));
         }
         tokens.expect("ADD COLUMN", "DROP COLUMN", "MODIFY COLUMN");
+        boolean ifNotExists = tokens.accept("IF NOT EXISTS");
         return tokens.isAt("(")
-                ? tokens.parseParenthesizedList(() -> parseAddedColumn(tokens))
-                : List.of(parseAddedColumn(tokens));
+                ? tokens.parseParenthesizedList(() -> parseAddedColumn(tokens, ifNotExists))
+                : List.of(parseAddedColumn(tokens, ifNotExists));
     }
 
     private static DdlStatement.ColumnChange parseModifiedColumn(TokenCursor tokens) {
@@ -154,9 +156,11 @@ public final class DdlParser {
                 column, hasAttributes, tokens.accept("COMMENT") ? tokens.parseString() : null);
     }
 
-    private static DdlStatement.ColumnChange parseAddedColumn(TokenCursor tokens) {
+    private static DdlStatement.ColumnChange parseAddedColumn(TokenCursor tokens, boolean ifNotExists) {
         var change = new DdlStatement.AddColumn(
-                ColumnParser.parseColumn(tokens, 0), tokens.accept("COMMENT") ? tokens.parseString() : null);
+                ColumnParser.parseColumn(tokens, 0),
+                tokens.accept("COMMENT") ? tokens.parseString() : null,
+                ifNotExists);
         tokens.refuse("a column is added last, so that the fields of CSV loads keep their columns", "FIRST", "AFTER");
         return change;
     }

@@ -42,14 +42,14 @@ public sealed interface DdlStatement {
 
     sealed interface ColumnChange {}
 
-    record AddColumn(Column column, @Nullable String comment) implements ColumnChange {}
+    record AddColumn(Column column, @Nullable String comment, boolean ifNotExists) implements ColumnChange {}
 
     record ModifyColumn(
             Column column, boolean hasAttributes, @Nullable String comment) implements ColumnChange {}
 
     record RenameColumn(String name, String newName) implements ColumnChange {}
 
-    record DropColumn(String name) implements ColumnChange {}
+    record DropColumn(String name, boolean ifExists) implements ColumnChange {}
 
     record DropTable(QualifiedName table, boolean ifExists, boolean force) implements DdlStatement {}
 

@@ -173,7 +173,18 @@ public final class TokenCursor {
         return value;
     }
 
+    /// Parses `[[catalog.]database.]name`. The only catalog has the names that StarRocks and Doris give their own.
     public QualifiedName parseQualifiedName() {
+        if (peekToken(1).matches(".") && peekToken(3).matches(".")) {
+            String catalogName = parseIdentifier();
+            if (!catalogName.equalsIgnoreCase("default_catalog") && !catalogName.equalsIgnoreCase("internal")) {
+                throw new CinderException(
+                        ErrorCode.UNSUPPORTED,
+                        "Catalog '%s' is not supported: the only catalog is default_catalog, or internal"
+                                .formatted(catalogName));
+            }
+            expect(".");
+        }
         String first = parseIdentifier();
         return accept(".") ? new QualifiedName(first, parseIdentifier()) : new QualifiedName(null, first);
     }

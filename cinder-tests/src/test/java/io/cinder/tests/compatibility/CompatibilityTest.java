@@ -9,6 +9,7 @@ import static io.cinder.tests.compatibility.ArchivedContents.PREPARED_BATCH_INDE
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import io.cinder.client.CinderClient;
 import io.cinder.client.ClientConfig;
@@ -139,6 +140,38 @@ class CompatibilityTest {
             target.getClient().executeStatement(null, "ALTER SYSTEM FINALIZE UPGRADE");
             target.runBackupJob(LOGGED_DATABASE, restore);
             assertThat(target.queryRows(LOGGED_DATABASE, "SELECT * FROM stock")).containsExactly("1|6");
+        }
+    }
+
+    @Test
+    void storesNothingThatThePreviousReleaseLacksBeforeFinalizing(@TempDir Path temporaryDirectory) throws Exception {
+        try (TestCluster cluster = ClusterArchive.createCluster(temporaryDirectory, "localhost")) {
+            new ClusterArchive(ClusterArchive.DIRECTORY.resolve("0.3.0.zip"))
+                    .restoreDirectories(cluster.getLocalCluster());
+            cluster.getLocalCluster().start();
+            String database =
+                    cluster.createDatabase("CREATE TABLE t (id INT, code STRING) PROPERTIES ('replication_num' = '1')");
+            Path file = Files.createDirectories(cluster.getLocalCluster().getImportDirectory())
+                    .resolve("codes.csv");
+            Files.writeString(file, "1,a\n");
+            List<String> statements = List.of(
+                    "CREATE TABLE documents (id INT, doc JSON) PROPERTIES ('replication_num' = '1')",
+                    "CREATE TABLE days (day DATE) PARTITION BY (day) PROPERTIES ('replication_num' = '1', 'partition_live_number' = '3')",
+                    "CREATE VIEW hashes AS SELECT MD5(code) AS hash FROM t",
+                    "DELETE FROM t WHERE code ->> '$.a' = 'x'",
+                    "LOAD LABEL codes (DATA INFILE ('file://%s') INTO TABLE t (id, raw) SET (code = SHA1(raw)))"
+                            .formatted(file),
+                    "ALTER TABLE t ADD COLUMN tags ARRAY<INT>",
+                    "ALTER TABLE t ADD COLUMN IF NOT EXISTS id INT");
+            String job =
+                    "CREATE ROUTINE LOAD job ON t WHERE SPLIT_PART(code, '-', 1) = 'a' FROM KAFKA ('kafka_broker_list' = '127.0.0.1:1', 'kafka_topic' = 't')";
+
+            for (String sql : Iterables.concat(statements, List.of(job))) {
+                assertThatThrownBy(() -> cluster.getClient().executeStatement(database, sql), "%s", sql)
+                        .hasMessageContaining("needs featureLevel=4");
+            }
+            cluster.getClient().executeStatement(null, "ALTER SYSTEM FINALIZE UPGRADE");
+            statements.forEach(sql -> cluster.getClient().executeStatement(database, sql));
         }
     }
 

@@ -105,7 +105,7 @@ class ExistingDefinitionsTest {
             PARTITION BY RANGE(sold_at) (PARTITION a VALUES LESS THAN ('2027-01-08 09:30:00')) | whole hour
             PARTITION BY RANGE(sold_on, store) ()                                             | one DATE or DATETIME
             PARTITION BY LIST(store) (PARTITION a VALUES IN (1))                              | LIST is not supported
-            PARTITION BY (sold_on) PROPERTIES ('partition_live_number' = '3')                 | partition_live_number
+            PARTITION BY (sold_on) PROPERTIES ('partition_live_number' = '0')                 | partition_live_number
             PARTITION BY (sold_on) PROPERTIES ('dynamic_partition.start_day_of_week' = '3')   | start_day_of_week
             """)
     void refusesDefinitionWhoseMeaningWouldChange(String clauses, String expectedMessage) {
