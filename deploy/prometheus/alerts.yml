@@ -84,6 +84,15 @@ groups:
           summary: "{{ $value }} replicas lack committed versions or are on silent nodes."
           runbook: docs/runbook.md#replicas-lag
 
+      - alert: CinderSplitStalled
+        expr: max(cinder_coordinator_running_splits) > 0
+        for: 6h
+        labels:
+          severity: warning
+        annotations:
+          summary: "A split of a key table has not ended, so its loads write every row twice."
+          runbook: docs/runbook.md#a-split-does-not-end
+
       - alert: CinderCompactionDebt
         expr: cinder_storage_max_compaction_backlog > 100
         for: 10m

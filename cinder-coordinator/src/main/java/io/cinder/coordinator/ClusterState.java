@@ -39,6 +39,7 @@ import io.cinder.coordinator.replication.ReplicaMoves;
 import io.cinder.coordinator.replication.TabletRemover;
 import io.cinder.coordinator.rewrite.RewriteCommands;
 import io.cinder.coordinator.routine.RoutineLoadJobs;
+import io.cinder.coordinator.split.SplitCommands;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.coordinator.transaction.DeferredBeginCommands;
 import io.cinder.coordinator.transaction.LayoutCondition;
@@ -92,6 +93,7 @@ record ClusterState(
         VersionHistory versionHistory,
         RowRemovals removals,
         RewriteCommands rewrites,
+        SplitCommands splits,
         ViewGenerations viewGenerations) {
 
     static ClusterState loadState(KeyValueStore keyValueStore, CoordinatorConfig config) {
@@ -187,6 +189,8 @@ record ClusterState(
         var rewrites =
                 new RewriteCommands(store, tablets, allocator, transactions, committer, removals, backupJobs, feed);
         rewrites.registerHandlers(handlers);
+        var splits = new SplitCommands(store, nodes, tablets, allocator, transactions, fileLoads, feed);
+        splits.registerHandlers(handlers, committer);
         new RemovalCommands(store, catalog, labels, transactions, history, recycleBin, removals, keyHistory)
                 .registerHandlers(handlers, committer);
         new PurgeCommands(
@@ -242,6 +246,7 @@ record ClusterState(
                 versionHistory,
                 removals,
                 rewrites,
+                splits,
                 viewGenerations);
     }
 }

@@ -60,6 +60,12 @@ final class CoordinatorMetrics {
                 state -> state.recycleBinCommands().getEarlyExpiryEpochMillis() / 1000);
         addStateGauge("replicas", "Assigned replicas", state -> state.tablets().getReplicaCount());
         addStateGauge(
+                "running_splits",
+                "Key tables whose buckets are being doubled",
+                state -> state.tablets().getSplittingPartitions().stream()
+                        .filter(partition -> !partition.isDropped())
+                        .count());
+        addStateGauge(
                 "moving_tablets",
                 "Tablets with an incoming or outgoing replica",
                 state -> state.tablets().getMovingTablets().size());

@@ -32,6 +32,7 @@ import io.cinder.coordinator.replication.StripePlanner;
 import io.cinder.coordinator.rewrite.DiscardPlanner;
 import io.cinder.coordinator.rewrite.RewritePlanner;
 import io.cinder.coordinator.routine.TaskAssigner;
+import io.cinder.coordinator.split.SplitPlanner;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.coordinator.transaction.OpenTransactionReporter;
 import io.cinder.coordinator.transaction.PushRequestService;
@@ -80,6 +81,7 @@ final class LeaderTerm {
     private final SlowNodeTracker slowNodes;
     private final UsageTracker usage;
     private final RemovalTracker removals;
+    private final SplitPlanner splits;
     private final OpenTransactionReporter transactionReporter;
     private final FileLoadScheduler fileLoadScheduler;
     private final TaskAssigner routineTasks;
@@ -120,6 +122,7 @@ final class LeaderTerm {
         this.statusReporter = new StatusReporter(
                 state.nodes(), state.catalog(), state.tablets(), heartbeats, this::assessReplicas, context);
         this.usage = new UsageTracker(state.tablets());
+        this.splits = new SplitPlanner(state.splits(), heartbeats, usage, config.targetTabletBytes());
         this.removals = new RemovalTracker(state.processor().getStore(), heartbeats, usage);
         this.transactionReporter = new OpenTransactionReporter(rpc, state.nodes(), state.transactions());
         this.fileLoadScheduler = new FileLoadScheduler(
@@ -180,6 +183,7 @@ final class LeaderTerm {
                         moves,
                         config.nodeTimeout()),
                 new StripePlanner(state.nodes(), usage, config.targetTabletBytes()),
+                splits,
                 new RewritePlanner(
                         context, config, state.rewrites(), state.catalog(), state.nodes(), heartbeats, usage),
                 new DiscardPlanner(context, log, state.rewrites(), config.tabletRemovalDelay()),
@@ -226,6 +230,7 @@ final class LeaderTerm {
         isolationMonitor.recordHeartbeat(relay);
         if (heartbeat.sizes() != null) {
             usage.recordSizes(heartbeat.sizes(), batcher.getLogTimeMillis());
+            splits.recordSizes(heartbeat.sizes());
         }
         return new Heartbeat.Response(
                 needsAllGaps,

@@ -60,6 +60,7 @@ public final class ClusterScenario {
     private final SimulatedCluster cluster;
     private final Workload workload;
     private final FaultSchedule faults;
+    private int splitBucketCount;
 
     ClusterScenario(Simulation simulation) {
         this(simulation, /* favorsRewrites= */ false);
@@ -68,9 +69,11 @@ public final class ClusterScenario {
     /// @param favorsRewrites see [Workload]
     ClusterScenario(Simulation simulation, boolean favorsRewrites) {
         this.simulation = simulation;
-        this.cluster = favorsRewrites || simulation.getSeed() % REWRITE_SEED_PERIOD < REWRITE_SEED_PERIOD / 2
-                ? SimulatedCluster.withRewrites(simulation)
-                : new SimulatedCluster(simulation);
+        this.cluster = Workload.KEY_CHANGE_SEEDS.contains(simulation.getSeed())
+                ? SimulatedCluster.withSplits(simulation)
+                : favorsRewrites || simulation.getSeed() % REWRITE_SEED_PERIOD < REWRITE_SEED_PERIOD / 2
+                        ? SimulatedCluster.withRewrites(simulation)
+                        : new SimulatedCluster(simulation);
         this.workload = new Workload(cluster, favorsRewrites);
         this.faults = new FaultSchedule(cluster);
     }
@@ -88,6 +91,7 @@ public final class ClusterScenario {
             recoverWithDataLoss();
             runRound(FAULT_PHASE_DURATION.dividedBy(4));
         }
+        splitBucketCount = workload.countSplitBuckets();
         workload.dropDatabase();
         waitUntilResolved(Promise.BOUNDED, new ConvergenceCheck(cluster)::findRemainingData);
         return new Summary(
@@ -100,6 +104,10 @@ public final class ClusterScenario {
                 cluster.getNodes().stream()
                         .mapToLong(node -> node.readCounter("cinder_rewrite_tasks", "outcome", "committed"))
                         .sum());
+    }
+
+    int getSplitBucketCount() {
+        return splitBucketCount;
     }
 
     private void runRound(Duration faultDuration) {

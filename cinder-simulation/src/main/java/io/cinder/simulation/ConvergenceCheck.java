@@ -15,6 +15,7 @@ final class ConvergenceCheck {
             "cinder_coordinator_lagging_replicas",
             "cinder_coordinator_open_transactions",
             "cinder_coordinator_binding_records",
+            "cinder_coordinator_running_splits",
             "cinder_coordinator_moving_tablets");
 
     private final SimulatedCluster cluster;

@@ -3,18 +3,18 @@ package io.cinder.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.simulation.workload.Workload;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import io.cinder.testkit.Simulation;
+import org.junit.jupiter.api.Test;
 
 class KeyChangeScenarioTest {
-    static LongStream listSeeds() {
-        return LongStream.range(0, 10).map(index -> Workload.KEY_CHANGE_SEEDS.lowerEndpoint() + index);
-    }
-
-    @ParameterizedTest
-    @MethodSource("listSeeds")
-    void keepsPromisesWithPartialUpdatesAndConcurrentStatements(long seed) {
-        assertThat(ClusterScenario.runSeed(seed).faultCount()).isPositive();
+    @Test
+    void keepsPromisesWithPartialUpdatesStatementsAndSplits() {
+        int splitBucketCount = 0;
+        for (int index = 0; index < 10; index++) {
+            var scenario = new ClusterScenario(new Simulation(Workload.KEY_CHANGE_SEEDS.lowerEndpoint() + index));
+            assertThat(scenario.runPhases().faultCount()).isPositive();
+            splitBucketCount += scenario.getSplitBucketCount();
+        }
+        assertThat(splitBucketCount).isGreaterThan(10);
     }
 }

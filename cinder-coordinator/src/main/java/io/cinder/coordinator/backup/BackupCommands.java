@@ -171,7 +171,8 @@ public record BackupCommands(
 
     /// The tablets of bucket sets follow the load tablets, so a restore makes them load tablets of further stripes.
     private static SnapshotManifest.Partition describePartition(PartitionState partition) {
-        List<TabletState> all = partition.listAllTablets();
+        List<TabletState> all =
+                partition.getSplits().isRunning() ? partition.getWriteStripe(0) : partition.listAllTablets();
         List<SnapshotManifest.Tablet> described = new ArrayList<>();
         for (int index = 0; index < all.size(); index++) {
             TabletState tablet = all.get(index);

@@ -102,7 +102,12 @@ final class BackupDriver extends CopyDriver {
                 RowRemoval.selectForTablet(
                         removals.getRemovalsAt(source.tableId(), plan.position().logIndex()),
                         source.tablet().id()),
-                source.tablet().rewrittenVersion());
+                source.tablet().rewrittenVersion(),
+                source.table().definition().schema().isKeyTable()
+                        ? tablets.findTablet(source.tablet().id())
+                                .orElseThrow()
+                                .getBucketAt(plan.position().logIndex())
+                        : null);
         return chooseNode(taskIndex).map(node -> new Assignment(node, task));
     }
 

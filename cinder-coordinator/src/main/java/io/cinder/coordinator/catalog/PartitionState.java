@@ -116,6 +116,7 @@ public final class PartitionState {
 
     private long versionSum;
     private Stored stored;
+    private SplitState splits = SplitState.NONE;
     private long lastCommitIndex;
     private long rowCount;
     private @Nullable ViewCoverage viewCoverage;
@@ -181,13 +182,33 @@ public final class PartitionState {
 
     /// Returns the tablets for new rows by bucket; see [Stripes#getWriteStartIndex].
     public List<TabletState> getWriteStripe(long sequenceNumber) {
-        int startIndex = getStripes().getWriteStartIndex(sequenceNumber);
-        return tablets.subList(startIndex, startIndex + stored.tabletCount());
+        int startIndex = splits.equals(SplitState.NONE) ? getStripes().getWriteStartIndex(sequenceNumber) : 0;
+        return tablets.subList(startIndex, startIndex + getBucketCount());
     }
 
-    /// Returns the bucket count that the table had when the partition was created.
+    /// Returns the bucket count that the table had when the partition was created, doubled by each ended split.
     public int getBucketCount() {
-        return stored.tabletCount();
+        return stored.tabletCount() << splits.endIndexes().size();
+    }
+
+    public int getBucketCountAt(long logIndex) {
+        return stored.tabletCount()
+                << splits.endIndexes().stream()
+                        .filter(index -> index <= logIndex)
+                        .count();
+    }
+
+    public SplitState getSplits() {
+        return splits;
+    }
+
+    /// Returns the tablets that the running split is filling, by the bucket of their sources.
+    public List<TabletState> getSplitTargets() {
+        return splits.isRunning() ? tablets.subList(getBucketCount(), tablets.size()) : List.of();
+    }
+
+    void setSplits(SplitState state) {
+        splits = state;
     }
 
     public boolean canAddStripe() {
@@ -369,6 +390,9 @@ public final class PartitionState {
             versionChanges.recordChange(tabletIndex, commitIndex);
         }
         lastCommitIndex = Math.max(lastCommitIndex, commitIndex);
+        if (splits.isRunning() && tabletIndex < getBucketCount()) {
+            raiseTabletVersion(tabletIndex + getBucketCount(), version, commitIndex);
+        }
     }
 
     private Stripes getStripes() {

@@ -19,7 +19,9 @@ import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.RewrittenRange;
+import io.cinder.protocol.metadata.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -61,6 +63,7 @@ public final class TabletDirectory {
     private final StoredMap<PartitionState.Stored> storedPartitions;
     private final StoredMap<TabletPlacement> storedPlacements;
     private final StoredMap<BucketSetState.Stored> storedBucketSets;
+    private final StoredMap<SplitState> storedSplits;
     private final StoredCounter partitionIds;
     private final StoredCounter tabletIds;
     private final StoredCounter replicaIds;
@@ -73,6 +76,7 @@ public final class TabletDirectory {
     private final Map<PartitionId, PartitionState> droppedPartitions = new TreeMap<>();
     private final Map<PartitionId, PartitionState> claimedPartitions = new TreeMap<>();
     private final Map<PartitionId, BucketSetState> setsWithUndiscardedRanges = new TreeMap<>();
+    private final Map<PartitionId, PartitionState> splittingPartitions = new TreeMap<>();
     private final Multiset<TableId> droppedPartitionCounts = HashMultiset.create();
 
     private int bucketTabletCount;
@@ -84,6 +88,7 @@ public final class TabletDirectory {
         storedPartitions = store.openMap(RecordType.PARTITION, PartitionState.Stored.class);
         storedPlacements = store.openMap(RecordType.TABLET_PLACEMENT, TabletPlacement.class);
         storedBucketSets = store.openMap(RecordType.BUCKET_SET, BucketSetState.Stored.class);
+        storedSplits = store.openMap(RecordType.SPLITS, SplitState.class);
         partitionIds = store.openCounter("partitionId");
         tabletIds = store.openCounter("tabletId");
         replicaIds = store.openCounter("replicaId");
@@ -254,6 +259,66 @@ public final class TabletDirectory {
         return stripe;
     }
 
+    public Collection<PartitionState> getSplittingPartitions() {
+        return Collections.unmodifiableCollection(splittingPartitions.values());
+    }
+
+    /// Doubles the tablets of a key table's partition, and returns the new ones, which have their sources' versions.
+    public List<TabletState> startSplit(PartitionState partition, List<List<NodeId>> nodeIdsByBucket) {
+        Lists.partition(nodeIdsByBucket, partition.getStored().tabletCount())
+                .forEach(stripe -> addStripe(partition, stripe));
+        updateSplits(
+                partition,
+                new SplitState(partition.getSplits().endIndexes(), store.getLogIndex(), store.getLogIndex()));
+        for (int index = 0; index < partition.getBucketCount(); index++) {
+            partition.raiseTabletVersion(index, partition.getTabletVersion(index), partition.getLastCommitIndex());
+        }
+        return partition.getSplitTargets();
+    }
+
+    /// Records that the running command has given a new tablet a version without its rows.
+    public void recordSplitCopy(PartitionState partition) {
+        SplitState splits = partition.getSplits();
+        updateSplits(partition, new SplitState(splits.endIndexes(), splits.startIndex(), store.getLogIndex()));
+    }
+
+    /// Gives each new tablet its own bucket and versions.
+    public void endSplit(PartitionState partition) {
+        versions.writeCheckpoint(partition);
+        updateSplits(
+                partition,
+                new SplitState(
+                        Stream.concat(partition.getSplits().endIndexes().stream(), Stream.of(store.getLogIndex()))
+                                .toList(),
+                        0,
+                        0));
+        partition.restartDeltas(store.getLogIndex());
+        recordLayoutChange(partition);
+        adoptBucketCount(partition);
+    }
+
+    private void updateSplits(PartitionState partition, SplitState splits) {
+        storedSplits.putValue(partition.getId().value(), splits);
+        indexSplits(partition, splits);
+    }
+
+    private void indexSplits(PartitionState partition, SplitState splits) {
+        partition.setSplits(splits);
+        splittingPartitions.compute(partition.getId(), (_, _) -> splits.isRunning() ? partition : null);
+    }
+
+    /// Loaders divide rows by the schema's count, and read it again with each new version.
+    private void adoptBucketCount(PartitionState partition) {
+        TableDefinition table = partition.getTable().getDescriptor().definition();
+        if (table.schema().isKeyTable() && table.schema().bucketCount() != partition.getBucketCount()) {
+            TableSchema schema =
+                    table.schema().withBucketCount(partition.getBucketCount()).skipVersions(1);
+            catalog.replaceDefinition(
+                    partition.getTable(),
+                    new TableDefinition(table.name(), schema, table.replicaCount(), table.properties()));
+        }
+    }
+
     /// Returns an assignment to `nodeId` with a new replica ID.
     public TabletPlacement.Holder allocateHolder(NodeId nodeId) {
         return new TabletPlacement.Holder(replicaIds.allocateId(), nodeId, store.getLogIndex());
@@ -321,6 +386,7 @@ public final class TabletDirectory {
         partition.restartDeltas(store.getLogIndex());
         table.addPartition(partition);
         recordLayoutChange(partition);
+        adoptBucketCount(partition);
     }
 
     /// No query has seen a staged partition, so its removal is due at once.
@@ -356,6 +422,10 @@ public final class TabletDirectory {
             storedPlacements.deleteValue(tablet.getId().value());
         }
         versions.deleteCheckpoint(partition);
+        if (!partition.getSplits().equals(SplitState.NONE)) {
+            storedSplits.deleteValue(partition.getId().value());
+            splittingPartitions.remove(partition.getId());
+        }
         claimedPartitions.remove(partition.getId());
         storedPartitions.deleteValue(partition.getId().value());
         droppedPartitions.remove(partition.getId());
@@ -425,6 +495,9 @@ public final class TabletDirectory {
         var placements = new ArrayList<>(loadStripe(stored, stored.firstTabletId()));
         stored.addedStripeStartIds().forEach(startId -> placements.addAll(loadStripe(stored, startId.value())));
         var partition = new PartitionState(catalog.getTableIncludingDropped(stored.tableId()), stored, placements);
+        if (!stored.addedStripeStartIds().isEmpty()) {
+            storedSplits.findValue(stored.id().value()).ifPresent(splits -> indexSplits(partition, splits));
+        }
         versions.loadCheckpoint(partition);
         if (stored.lastClaimantId() != 0) {
             claimedPartitions.put(stored.id(), partition);

@@ -4,9 +4,11 @@ import io.cinder.coordinator.placement.TabletPlacement;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.ReplicaId;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.publish.ReplicaAssignment;
 import java.util.Comparator;
+import java.util.Optional;
 
 /// One tablet in memory. Only this package changes it, on the event loop.
 public final class TabletState {
@@ -68,6 +70,29 @@ public final class TabletState {
     /// Returns the index among the tablets of the partition.
     public int getIndex() {
         return index;
+    }
+
+    /// Returns the tablet from which a running split fills this one, and whose version it has.
+    public Optional<TabletState> findSplitSource() {
+        return partition.getSplits().isRunning() && index >= partition.getBucketCount()
+                ? Optional.of(partition.getTablets().get(index - partition.getBucketCount()))
+                : Optional.empty();
+    }
+
+    /// Returns the tablet that a running split fills from this one.
+    public Optional<TabletState> findSplitTarget() {
+        return partition.getSplits().isRunning() && index < partition.getBucketCount()
+                ? Optional.of(partition.getSplitTargets().get(index))
+                : Optional.empty();
+    }
+
+    /// Returns the bucket of a key tablet at `logIndex`, or its first one if that is earlier than its split.
+    public KeyBucket getBucketAt(long logIndex) {
+        int count = partition.getBucketCountAt(logIndex);
+        while (count <= index) {
+            count *= 2;
+        }
+        return new KeyBucket(index, count);
     }
 
     /// Returns the last version whose rows are in a [BucketSetState], or 0.

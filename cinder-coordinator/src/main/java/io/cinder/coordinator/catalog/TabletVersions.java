@@ -38,6 +38,10 @@ public final class TabletVersions {
 
     /// Gives `tablet` its next version. The caller stores it in a binding record, in the same command.
     public long assignNextVersion(TabletState tablet, TabletManifest part) {
+        if (tablet.findSplitSource().isPresent()) {
+            // The part of its source, which precedes this one, has raised both.
+            return tablet.getVersion();
+        }
         PartitionState partition = tablet.getPartition();
         partition.addRows(part.rowCount());
         long version = Math.max(tablet.getVersion() + 1, part.restoredVersion());
@@ -49,9 +53,12 @@ public final class TabletVersions {
 
     /// Stores the versions that only binding records hold so far.
     public void writeCheckpoints() {
-        changedPartitions.forEach(
-                partition -> checkpoints.putValue(partition.getId().value(), createCheckpoint(partition)));
+        changedPartitions.forEach(this::writeCheckpoint);
         changedPartitions.clear();
+    }
+
+    void writeCheckpoint(PartitionState partition) {
+        checkpoints.putValue(partition.getId().value(), createCheckpoint(partition));
     }
 
     /// Records the partition's versions as the last ones of the current cluster epoch.

@@ -14,12 +14,13 @@ import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.TabletManifest;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+
 /// Keeps an `UPDATE` or `DELETE` of a key table from losing a concurrent change. Confined to the event loop.
 ///
 /// The rows of these statements rank at their snapshot, so a later whole row replaces them, as if the statement had run
 /// first. That order does not exist for a change that has itself built on the earlier row. The statement then aborts,
 /// and its node runs it again. A load never aborts for this.
-
 public final class KeyConflicts {
     /// @param changeVersion the tablet's last with any [KeyChange]
     /// @param updateVersion the last of an `UPDATE`
@@ -78,7 +79,9 @@ public final class KeyConflicts {
                 long updateVersion = manifest.keyChange() == KeyChange.UPDATE
                         ? tablet.getVersion()
                         : readLastChanges(tablet.getId()).updateVersion();
-                lastChanges.putValue(tablet.getId().value(), new LastChanges(tablet.getVersion(), updateVersion));
+                Stream.concat(Stream.of(tablet), tablet.findSplitTarget().stream())
+                        .forEach(changed -> lastChanges.putValue(
+                                changed.getId().value(), new LastChanges(tablet.getVersion(), updateVersion)));
             }
         }
     }

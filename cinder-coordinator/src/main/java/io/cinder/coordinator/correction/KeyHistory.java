@@ -11,6 +11,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.protocol.correction.ReadKeyHistory;
 import io.cinder.protocol.correction.RevertLoads;
 import io.cinder.protocol.metadata.RowRemoval;
@@ -55,6 +56,8 @@ public record KeyHistory(
         long startIndex = start.stamp().logIndex();
         Map<PartitionId, long[]> partitionVersions = new HashMap<>();
         Map<TabletId, Long> versions = new TreeMap<>();
+        Map<TabletId, KeyBucket> startBuckets = new TreeMap<>();
+        Map<TabletId, KeyBucket> buckets = new TreeMap<>();
         for (TabletId tabletId : request.tabletIds()) {
             tablets.findTablet(tabletId).ifPresent(tablet -> {
                 PartitionState partition = tablet.getPartition();
@@ -64,6 +67,8 @@ public record KeyHistory(
                                 ? history.readVersions(partition, start)
                                 : partition.copyTabletVersions());
                 versions.put(tabletId, startVersions[tablet.getIndex()]);
+                startBuckets.put(tabletId, tablet.getBucketAt(startIndex));
+                buckets.put(tabletId, tablet.getBucketAt(Long.MAX_VALUE));
             });
         }
         return new ReadKeyHistory.Response(
@@ -72,7 +77,10 @@ public record KeyHistory(
                 RowRemoval.getReverts(removals.getRemovalsAt(table.getId(), startIndex)),
                 store.getLogIndex(),
                 RowRemoval.getReverts(removals.getCurrentRemovals(table.getId())),
-                table.getPurgeIndex());
+                table.getPurgeIndex(),
+                startBuckets,
+                buckets,
+                table.getDescriptor().getSchema().version());
     }
 
     private VersionHistory.Change getStart(TableState table) {

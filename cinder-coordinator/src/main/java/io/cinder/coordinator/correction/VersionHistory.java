@@ -20,6 +20,7 @@ import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Empty;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -198,7 +199,13 @@ public final class VersionHistory {
 
     /// Returns the versions of `partition` after `change`.
     long[] readVersions(PartitionState partition, Change change) {
-        return partitions.readVersions(partition, change.sequenceNumber());
+        long[] versions = partitions.readVersions(partition, change.sequenceNumber());
+        if (partition.getTable().getDescriptor().getSchema().isKeyTable()) {
+            // Until its split has ended, a tablet has the versions of the one that it was divided from.
+            int bucketCount = partition.getBucketCountAt(change.stamp().logIndex());
+            Arrays.setAll(versions, index -> versions[index % bucketCount]);
+        }
+        return versions;
     }
 
     private void storeNodeClocks(NodeClocks clocks) {

@@ -59,6 +59,7 @@ public enum RecordType {
     CLOCK_STEP(130, KeyValueStore.Keyspace.STATE),
     NODE_CLOCKS(134, KeyValueStore.Keyspace.STATE),
     KEY_CHANGES(140, KeyValueStore.Keyspace.STATE),
+    SPLITS(141, KeyValueStore.Keyspace.STATE),
     BUCKET_SET(145, KeyValueStore.Keyspace.STATE);
 
     private final byte prefix;

@@ -87,9 +87,10 @@ public final class AvailabilityCalculator {
                     && tablet.getPlacement().getCurrentNodeIds().contains(slice.nodeId())) {
                 Effects effects =
                         effectsByTable.computeIfAbsent(tablet.getPartition().getTable(), _ -> new Effects());
-                effects.dataUnavailable |= !isReadable(tablet);
+                boolean hasOwnRows = tablet.findSplitSource().isEmpty();
+                effects.dataUnavailable |= hasOwnRows && !isReadable(tablet);
                 effects.loadsBlocked |= tablet.getPartition().findEnclosingSet().isEmpty() && blocksLoads(tablet);
-                effects.hasSingleCopy |= hasSingleCopy(tablet);
+                effects.hasSingleCopy |= hasOwnRows && hasSingleCopy(tablet);
             }
         }
     }

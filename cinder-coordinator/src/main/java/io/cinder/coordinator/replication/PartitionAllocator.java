@@ -152,6 +152,21 @@ public final class PartitionAllocator {
         assignReplicas(owner.getTable(), set.getTablets());
     }
 
+    /// Returns whether the cluster can hold twice the tablets of `partition`.
+    public boolean canSplit(PartitionState partition) {
+        int replicaCount = partition.getTable().getDescriptor().definition().replicaCount();
+        return 2 * partition.getBucketCount() <= Stripes.MAX_TABLET_COUNT
+                && nodes.getNodes().size() >= replicaCount
+                && tablets.getReplicaCount() + partition.getBucketCount() * replicaCount <= MAX_REPLICA_COUNT;
+    }
+
+    /// Requires [#canSplit].
+    public void startSplit(PartitionState partition) {
+        assignReplicas(
+                partition.getTable(),
+                tablets.startSplit(partition, createPlacer().placeNextStripe(partition)));
+    }
+
     /// Like [#createPartition], but see [PartitionState#isStaged].
     public PartitionState createStagedPartition(TableState table, long key) {
         return addPartition(table, key, table.getDescriptor().getSchema().bucketCount(), /* staged= */ true);
@@ -198,10 +213,11 @@ public final class PartitionAllocator {
                 nodes.getNodes(), nodeId -> tablets.getNodeTablets(nodeId).size());
     }
 
-    private void assignReplicas(TableState table, List<TabletState> stripe) {
+    /// Tells the holders of each tablet its placement and version.
+    public void assignReplicas(TableState table, List<TabletState> stripe) {
         var assignmentsByNode = new TreeMap<NodeId, List<ReplicaAssignment>>();
         for (TabletState tablet : stripe) {
-            for (NodeId nodeId : tablet.getPlacement().getCurrentNodeIds()) {
+            for (NodeId nodeId : tablet.getPlacement().getHolderNodeIds()) {
                 assignmentsByNode
                         .computeIfAbsent(nodeId, _ -> new ArrayList<>())
                         .add(tablet.createAssignment(nodeId));

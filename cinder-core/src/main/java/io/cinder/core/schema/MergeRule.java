@@ -27,7 +27,7 @@ public record MergeRule(
         /// loads that are not reverted. A NULL sequence ranks lowest, and a winning tombstone means no row. The
         /// segments of a load are sorted by key, and may repeat a key.
         ///
-        /// The key includes the partition column and the hash columns, and each bucket has one tablet. See
+        /// The key includes the partition column and the hash columns, and each [KeyBucket] has one tablet. See
         /// [ReplaceColumns].
         REPLACE
     }

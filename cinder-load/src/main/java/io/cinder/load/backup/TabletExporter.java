@@ -275,7 +275,9 @@ final class TabletExporter {
                 task.schema().isKeyTable() && task.schema().getReplaceColumns().sequenceColumnId() != null;
         try {
             return snapshot.openVisibleSegments(
-                    new SnapshotScope(task.removals(), snapshotPosition, includesTombstones), List.of(), _ -> {});
+                    new SnapshotScope(task.removals(), snapshotPosition, includesTombstones, task.keyBucket()),
+                    List.of(),
+                    _ -> {});
         } catch (ErasedSnapshotException failure) {
             throw new CinderException(ErrorCode.QUERY_CANCELLED, failure.getMessage());
         }

@@ -9,6 +9,7 @@ import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.ReplaceColumns;
 import io.cinder.core.schema.TableSchema;
@@ -64,9 +65,10 @@ public record SourceVersions(KeyChange change, TableSnapshot table) {
                     ? Partitioning.DEFAULT_PARTITION_KEY
                     : partitioning.computeKey(
                             keyVector.apply(partitioning.columnId()).getObject(row));
-            long[] versions =
-                    requireNonNull(table.partitions().get(partitionKey)).tabletVersions();
-            long version = versions[BucketFunction.scaleHash(hashes[row], versions.length)];
+            PartitionSnapshot partition = requireNonNull(table.partitions().get(partitionKey));
+            long version = partition
+                    .tabletVersions()[
+                    KeyBucket.computeIndex(hashes[row], partition.descriptor().bucketCount())];
             checkState(
                     version > 0,
                     "A key of tableId=%s is in a tablet without rows",

@@ -1,6 +1,7 @@
 package io.cinder.load.transaction;
 
 import io.cinder.core.id.NodeId;
+import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.transaction.KeyChange;
@@ -20,6 +21,7 @@ final class TabletPart {
     private long rowCount;
     private @Nullable KeyChange keyChange;
     private long readVersion;
+    private int layoutTabletCount;
 
     TabletPart(TabletDescriptor tablet) {
         this.tablet = tablet;
@@ -33,6 +35,7 @@ final class TabletPart {
         segmentCount = earlier.manifest().segmentCount();
         rowCount = earlier.manifest().rowCount();
         keyChange = earlier.manifest().keyChange();
+        layoutTabletCount = earlier.manifest().layoutTabletCount();
     }
 
     TabletDescriptor getTablet() {
@@ -50,13 +53,18 @@ final class TabletPart {
         return new Prepare.PendingSegment(tablet.id(), segmentCount++, segment.rowCount(), segment.bytes());
     }
 
+    void recordLayout(PartitionDescriptor partition) {
+        int count = partition.tablets().size();
+        layoutTabletCount = layoutTabletCount == 0 ? count : Math.min(layoutTabletCount, count);
+    }
+
     void setKeyChange(KeyChange change, long version) {
         keyChange = change;
         readVersion = version;
     }
 
     TabletManifest getManifest() {
-        return new TabletManifest(tablet.id(), segmentCount, rowCount, 0, 0, keyChange, readVersion);
+        return new TabletManifest(tablet.id(), segmentCount, rowCount, 0, 0, keyChange, readVersion, layoutTabletCount);
     }
 
     Prepare.Confirmation createConfirmation() {

@@ -27,6 +27,7 @@ import io.cinder.protocol.transaction.TableWrite;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.storage.segment.EncodedSegment;
+import io.cinder.storage.segment.KeyIndex;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSource;
 import java.util.ArrayList;
@@ -139,17 +140,18 @@ final class TabletRouter {
         Map<TabletPart, List<Prepare.PendingSegment>> segmentsByPart = new LinkedHashMap<>();
         for (EncodedSegment segment : segments) {
             PartitionDescriptor partition = getPartition(segment);
+            if (getTable().getSchema().isKeyTable()) {
+                listKeyParts(segment, partition)
+                        .forEach(part -> segmentsByPart
+                                .computeIfAbsent(part, _ -> new ArrayList<>(1))
+                                .add(part.addSegment(segment)));
+                continue;
+            }
             TabletDescriptor tablet = segment.bucketIndex() == EncodedSegment.ALL_BUCKETS
                     ? chooser.chooseTablet(partition)
                     : getBucketTablet(partition, segment.bucketIndex());
             TabletPart part = parts.computeIfAbsent(tablet.id(), _ -> new TabletPart(tablet));
             segmentsByPart.computeIfAbsent(part, _ -> new ArrayList<>(1)).add(part.addSegment(segment));
-            if (getTable().getSchema().isKeyTable()
-                    && Segment.open(SegmentSource.of(segment.bytes()))
-                            .openKeyIndex()
-                            .hasPartialRows()) {
-                part.setKeyChange(KeyChange.PARTIAL_UPDATE, 0);
-            }
         }
         List<TabletWrite> writes = new ArrayList<>();
         for (TabletPart part : confirmsParts ? parts.values() : segmentsByPart.keySet()) {
@@ -159,6 +161,34 @@ final class TabletRouter {
                     confirmsParts ? part.createConfirmation() : null));
         }
         return writes;
+    }
+
+    /// Returns the part of each tablet that needs `segment`, which may have been encoded before a split.
+    private List<TabletPart> listKeyParts(EncodedSegment segment, PartitionDescriptor partition) {
+        KeyIndex index = Segment.open(SegmentSource.of(segment.bytes())).openKeyIndex();
+        int bucketCount = partition.bucketCount();
+        List<TabletDescriptor> receivers = new ArrayList<>();
+        index.getHashSpread().streamBuckets(bucketCount).forEach(bucket -> {
+            TabletDescriptor tablet = partition.tablets().get(bucket);
+            receivers.add(tablet);
+            if (partition.tablets().size() > bucketCount) {
+                // The target of a split gets its source's whole part, or pulls it after the commit.
+                TabletDescriptor target = partition.tablets().get(bucket + bucketCount);
+                if (parts.containsKey(target.id()) || !parts.containsKey(tablet.id())) {
+                    receivers.add(target);
+                }
+            }
+        });
+        List<TabletPart> result = new ArrayList<>();
+        for (TabletDescriptor tablet : receivers) {
+            TabletPart part = parts.computeIfAbsent(tablet.id(), _ -> new TabletPart(tablet));
+            part.recordLayout(partition);
+            if (index.hasPartialRows()) {
+                part.setKeyChange(KeyChange.PARTIAL_UPDATE, 0);
+            }
+            result.add(part);
+        }
+        return result;
     }
 
     private void chooseTablets(List<EncodedSegment> segments, boolean isWholeLoad) {

@@ -156,7 +156,8 @@ class RepositoryFilesTest {
                 new TabletId(1),
                 1,
                 List.of(),
-                0);
+                0,
+                /* keyBucket= */ null);
     }
 
     private RepositoryFiles openFiles(String path) throws IOException {

@@ -2,12 +2,14 @@ package io.cinder.protocol.backup;
 
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.coordinator.CommittedPosition;
 import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.TableDescriptor;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// A task of a backup or restore. Each can be repeated, and ends with `FilesCopied`.
 public sealed interface BackupTask {
@@ -19,7 +21,8 @@ public sealed interface BackupTask {
             TabletId tabletId,
             long version,
             List<RowRemoval> removals,
-            long rewrittenVersion)
+            long rewrittenVersion,
+            @Nullable KeyBucket keyBucket)
             implements BackupTask {}
 
     @TypeId(2)

@@ -3,6 +3,7 @@ package io.cinder.protocol.correction;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.protocol.coordinator.LinearizableRead;
 import io.cinder.protocol.metadata.TransactionSet;
 import java.util.List;
@@ -21,11 +22,17 @@ public record ReadKeyHistory(TableId tableId, List<TabletId> tabletIds)
     /// @param startReverts the loads that were reverted at `startIndex`
     /// @param reverts those at `logIndex`
     /// @param purgeIndex the start of the table's last purge, or 0
+    /// @param startBuckets those of the tablets at `startIndex`, or at their creation if that is later
+    /// @param buckets those at `logIndex`
+    /// @param schemaVersion that at `logIndex`; the end of a split raises it
     public record Response(
             long startIndex,
             Map<TabletId, Long> startVersions,
             TransactionSet startReverts,
             long logIndex,
             TransactionSet reverts,
-            long purgeIndex) {}
+            long purgeIndex,
+            Map<TabletId, KeyBucket> startBuckets,
+            Map<TabletId, KeyBucket> buckets,
+            int schemaVersion) {}
 }

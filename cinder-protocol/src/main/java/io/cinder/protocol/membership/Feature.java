@@ -43,7 +43,7 @@ public enum Feature {
     INPUT_CONTRACTS(FeatureLevel.LEVEL_4, "This input option"),
 
     /// Schemas with `MergeRule.Kind.REPLACE`, their segments, the options that load changes by key, `KeyChange` in
-    /// manifests, and `KEY_CHANGES` records.
+    /// manifests, `KEY_CHANGES` and `SPLITS` records, and the commands and reads of splits.
     KEY_TABLES(FeatureLevel.LEVEL_4, "A PRIMARY KEY or UNIQUE KEY table"),
 
     /// View definitions, the coverage and the generations of their partitions, deltas in commits, the messages of

@@ -58,7 +58,16 @@ public record Heartbeat(
         public static final SizeReport EMPTY = new SizeReport(Long.MAX_VALUE, List.of());
     }
 
-    public record ReplicaSize(TabletId tabletId, long sizeBytes) {}
+    /// @param live null except for a key tablet
+    public record ReplicaSize(
+            TabletId tabletId, long sizeBytes, @Nullable LiveSize live) {
+        public ReplicaSize(TabletId tabletId, long sizeBytes) {
+            this(tabletId, sizeBytes, null);
+        }
+    }
+
+    /// The values of the rows that win their keys, in the tablet's bucket among `bucketCount`.
+    public record LiveSize(long sizeBytes, int bucketCount) {}
 
     /// @param needsAllGaps the leader could not apply the changes, as after an election
     /// @param metadataVersion the log index of the last change to the catalog or the nodes

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// @param baseVersion the version that the tablet must have before merged segments
 /// @param keyChange null for whole rows, and for other tables
 /// @param readVersion that of the tablet in the snapshot of an `UPDATE` or `DELETE`, or 0
+/// @param layoutTabletCount for a key tablet, the fewest tablets that its partition had for the loader, or else 0
 public record TabletManifest(
         TabletId tabletId,
         int segmentCount,
@@ -17,9 +18,10 @@ public record TabletManifest(
         long restoredVersion,
         long baseVersion,
         @Nullable KeyChange keyChange,
-        long readVersion) {
+        long readVersion,
+        int layoutTabletCount) {
     public TabletManifest(TabletId tabletId, int segmentCount, long rowCount, long restoredVersion, long baseVersion) {
-        this(tabletId, segmentCount, rowCount, restoredVersion, baseVersion, null, 0);
+        this(tabletId, segmentCount, rowCount, restoredVersion, baseVersion, null, 0, 0);
     }
 
     public TabletManifest(TabletId tabletId, int segmentCount, long rowCount) {

@@ -55,7 +55,8 @@ final class ScanTablet {
                 target.version(),
                 target.excludesOwnBucket(),
                 target.versionBounds(),
-                target.viewSnapshot());
+                target.viewSnapshot(),
+                target.keyBucket());
     }
 
     /// Returns the best replica that has no attempt.

@@ -3,6 +3,7 @@ package io.cinder.query.routing;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.protocol.metadata.TabletVersionRanges;
 import io.cinder.protocol.metadata.ViewSnapshot;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /// @param excludesOwnBucket see [ScanRequest.TabletVersion]
 /// @param versionBounds likewise
 /// @param viewSnapshot likewise
+/// @param keyBucket likewise
 public record ScanTarget(
         TableId tableId,
         TabletId tabletId,
@@ -21,7 +23,8 @@ public record ScanTarget(
         List<NodeId> nodeIds,
         boolean excludesOwnBucket,
         long[] versionBounds,
-        @Nullable ViewSnapshot viewSnapshot) {
+        @Nullable ViewSnapshot viewSnapshot,
+        @Nullable KeyBucket keyBucket) {
     private static final long[] ALL_VERSIONS = {};
 
     private static final TabletId NO_TABLET = new TabletId(0);
@@ -37,26 +40,39 @@ public record ScanTarget(
 
     public ScanTarget(
             TableId tableId, TabletId tabletId, long version, List<NodeId> nodeIds, boolean excludesOwnBucket) {
-        this(tableId, tabletId, version, nodeIds, excludesOwnBucket, ALL_VERSIONS, null);
+        this(tableId, tabletId, version, nodeIds, excludesOwnBucket, ALL_VERSIONS, null, null);
     }
 
     public ScanTarget withViewSnapshot(@Nullable ViewSnapshot snapshot) {
         return snapshot == null
                 ? this
-                : new ScanTarget(tableId, tabletId, version, nodeIds, excludesOwnBucket, versionBounds, snapshot);
+                : new ScanTarget(
+                        tableId, tabletId, version, nodeIds, excludesOwnBucket, versionBounds, snapshot, keyBucket);
+    }
+
+    ScanTarget withKeyBucket(KeyBucket bucket) {
+        return new ScanTarget(
+                tableId, tabletId, version, nodeIds, excludesOwnBucket, versionBounds, viewSnapshot, bucket);
     }
 
     /// Returns the target for which only the replica on `nodeId` may answer.
     public ScanTarget withNode(NodeId nodeId) {
         return new ScanTarget(
-                tableId, tabletId, version, List.of(nodeId), excludesOwnBucket, versionBounds, viewSnapshot);
+                tableId, tabletId, version, List.of(nodeId), excludesOwnBucket, versionBounds, viewSnapshot, keyBucket);
     }
 
     /// Returns the target for only the rows of `versions`, which is not empty.
     public ScanTarget selectVersions(TabletVersionRanges versions) {
         long[] bounds = versions.bounds();
         return new ScanTarget(
-                tableId, tabletId, bounds[bounds.length - 1] - 1, nodeIds, excludesOwnBucket, bounds, viewSnapshot);
+                tableId,
+                tabletId,
+                bounds[bounds.length - 1] - 1,
+                nodeIds,
+                excludesOwnBucket,
+                bounds,
+                viewSnapshot,
+                keyBucket);
     }
 
     /// Returns how many nodes can run a scan of `targets` at once.

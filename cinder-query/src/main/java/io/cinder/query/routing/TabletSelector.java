@@ -9,6 +9,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.StoredVersions;
@@ -82,6 +83,10 @@ public final class TabletSelector {
                 selector.addViewPartition(partition, view);
                 continue;
             }
+            if (definition.schema().isKeyTable()) {
+                selector.addKeyPartition(partition);
+                continue;
+            }
             List<TabletDescriptor> tablets = partition.descriptor().tablets();
             selector.addPartition(partition.descriptor(), partition.hasSharedTablets(), index -> {
                 long version = partition.tabletVersions()[index];
@@ -133,6 +138,18 @@ public final class TabletSelector {
                         .forEach(bucket -> addTarget(tablets.get(bucket), bounds, /* excludesOwnBucket= */ false));
             }
         }
+    }
+
+    /// It skips the further tablets of a running split.
+    private void addKeyPartition(PartitionSnapshot partition) {
+        int bucketCount = partition.descriptor().bucketCount();
+        selectBuckets(bucketCount, KeyBucket::computeIndex).stream()
+                .filter(bucket -> partition.tabletVersions()[bucket] > 0)
+                .forEach(bucket -> targets.add(createTarget(
+                                partition.descriptor().tablets().get(bucket),
+                                partition.tabletVersions()[bucket],
+                                /* excludesOwnBucket= */ false)
+                        .withKeyBucket(new KeyBucket(bucket, bucketCount))));
     }
 
     /// A tablet without any version can have buffered deltas, which only some of its replicas have.

@@ -189,7 +189,8 @@ final class RowGroupQueue {
             }
             if (selections == null) {
                 selections = source.snapshot()
-                        .openVisibleSegments(selector.getScope(), selector.listRanges(), footerMemory::addBytes);
+                        .openVisibleSegments(
+                                selector.getScope(source.request()), selector.listRanges(), footerMemory::addBytes);
                 segments = selector.orderByAge(cache.openTablet(source.request().tabletId(), selections));
                 selections = selector.orderByAge(selections);
                 selections =

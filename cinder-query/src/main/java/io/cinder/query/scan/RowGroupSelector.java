@@ -53,8 +53,9 @@ final class RowGroupSelector {
         return storedDeletes;
     }
 
-    SnapshotScope getScope() {
-        return new SnapshotScope(scan.removals(), snapshotPosition, /* includesTombstones= */ false);
+    SnapshotScope getScope(ScanRequest.TabletVersion tablet) {
+        return new SnapshotScope(
+                scan.removals(), snapshotPosition, /* includesTombstones= */ false, tablet.keyBucket());
     }
 
     /// Returns tablets or segments, which are listed from the oldest, in the order in which to read them.

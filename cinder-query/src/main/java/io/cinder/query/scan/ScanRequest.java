@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.protocol.metadata.ViewSnapshot;
 import io.cinder.protocol.rpc.Message;
 import io.cinder.protocol.rpc.Request;
@@ -30,14 +31,16 @@ public sealed interface ScanRequest extends Message {
     /// @param versionBounds if not empty, only the rows of these versions are read; see [TabletVersionRanges]
     /// @param viewSnapshot null unless the tablet belongs to a materialized view, whose buffered deltas are read
     ///     too
+    /// @param keyBucket the keys to read from a key tablet; null for other tables
     record TabletVersion(
             TabletId tabletId,
             long version,
             boolean excludesOwnBucket,
             long[] versionBounds,
-            @Nullable ViewSnapshot viewSnapshot) {
+            @Nullable ViewSnapshot viewSnapshot,
+            @Nullable KeyBucket keyBucket) {
         public TabletVersion(TabletId tabletId, long version, boolean excludesOwnBucket) {
-            this(tabletId, version, excludesOwnBucket, new long[0], null);
+            this(tabletId, version, excludesOwnBucket, new long[0], null, null);
         }
 
         public long getFirstVersion() {

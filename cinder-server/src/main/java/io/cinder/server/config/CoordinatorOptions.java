@@ -54,7 +54,8 @@ public final class CoordinatorOptions extends ServerOptions {
     @Option(
             names = "--target-tablet-bytes",
             paramLabel = "BYTES",
-            description = "The size of shared tablets at which their partition gets more. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "The size of shared or key tablets at which their partition gets more. Default: ${DEFAULT-VALUE}.")
     long targetTabletBytes = CoordinatorConfig.DEFAULT.targetTabletBytes();
 
     public CoordinatorOptions() {

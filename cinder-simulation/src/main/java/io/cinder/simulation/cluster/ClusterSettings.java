@@ -55,6 +55,10 @@ record ClusterSettings(
     /// The target size gives most sets a bucket per node, and fills some.
     ClusterSettings withRewrites() {
         long seedBits = coordinator.nodeTimeout().toMillis();
+        return withTabletTarget(1_000L << (seedBits % 11), Duration.ofMillis(1 + seedBits % 200));
+    }
+
+    ClusterSettings withTabletTarget(long targetTabletBytes, Duration rewriteDelay) {
         var newCoordinator = new CoordinatorConfig(
                 coordinator.taskInterval(),
                 coordinator.nodeTimeout(),
@@ -63,10 +67,10 @@ record ClusterSettings(
                 coordinator.tabletRemovalDelay(),
                 coordinator.historyRetention(),
                 coordinator.snapshotRetention(),
-                /* rewriteDelay= */ Duration.ofMillis(1 + seedBits % 200),
+                rewriteDelay,
                 coordinator.publishFeedBytes(),
                 coordinator.assignmentPageSize(),
-                /* targetTabletBytes= */ 1_000L << (seedBits % 11),
+                targetTabletBytes,
                 coordinator.maxPushMessagesPerSecond());
         return new ClusterSettings(coordinatorCount, nodeCount, rackCount, newCoordinator, consensus, node);
     }

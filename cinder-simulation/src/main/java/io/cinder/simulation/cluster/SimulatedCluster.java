@@ -41,6 +41,14 @@ public final class SimulatedCluster {
                 simulation, ClusterSettings.drawSettings(simulation.getRandom()).withRewrites());
     }
 
+    /// Returns a cluster in which a few dozen rows make the tablets of a key table split.
+    public static SimulatedCluster withSplits(Simulation simulation) {
+        return new SimulatedCluster(
+                simulation,
+                ClusterSettings.drawSettings(simulation.getRandom())
+                        .withTabletTarget(/* targetTabletBytes= */ 120, Duration.ZERO));
+    }
+
     /// @param writesRuns whether file loads into shared tablets write all their rows as runs, or stage them all
     public static SimulatedCluster forFileLoads(Simulation simulation, boolean writesRuns) {
         return new SimulatedCluster(

@@ -9,10 +9,8 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.schema.PartitionUnit;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.TableSchema;
-import io.cinder.format.InputDialect;
 import io.cinder.load.pipeline.InputQueue;
 import io.cinder.load.pipeline.SourceVersions;
-import io.cinder.load.push.PushOptions;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushReport;
 import io.cinder.load.push.PushRequest;
@@ -31,12 +29,10 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +95,7 @@ final class KeyTableClient {
                 CorrectionClient.purgeTable(
                         cluster, table.id(), cluster.drawElement(cluster.getNodes()), PURGE_TIMEOUT);
             case 7 -> unrestoredBackup == null ? startBackup() : restoreBackup(unrestoredBackup);
+            case 8, 9, 10 -> isKeyChangeSeed() ? loadInTwoPhases(createLoad()) : pushLoad(cluster, table, createLoad());
             default -> pushLoad(cluster, table, createLoad());
         };
         return step.thenRun(history::finishStep);
@@ -141,29 +138,33 @@ final class KeyTableClient {
                     "sku-" + random.nextInt(1 + random.nextInt(skuCount)));
             changes.add(new Change(row, random.nextInt(4) == 0));
         }
-        KeyTableModel.Columns columns =
-                Workload.isKeyChangeSeed(cluster.getSimulation().getSeed())
-                        ? cluster.drawElement(List.of(KeyTableModel.Columns.values()))
-                        : KeyTableModel.Columns.ALL;
+        KeyTableModel.Columns columns = isKeyChangeSeed()
+                ? cluster.drawElement(List.of(KeyTableModel.Columns.values()))
+                : KeyTableModel.Columns.ALL;
         var load = new Load(new Label("changes-%s-%d".formatted(table.id(), loadId)), columns, changes);
         loads.add(load);
         history.addState(KeyTableModel.computeRows(loads, hasSequence));
         return load;
     }
 
+    private boolean isKeyChangeSeed() {
+        return Workload.isKeyChangeSeed(cluster.getSimulation().getSeed());
+    }
+
+    /// The transaction stays prepared for seconds, in which a split may start or end.
+    private CompletableFuture<Void> loadInTwoPhases(Load load) {
+        return new TwoPhaseLoad(
+                        cluster,
+                        load.createRequest(table, TwoPhaseLoad.USER_NAME),
+                        /* tableIsAltered= */ false,
+                        new TwoPhaseLoad.Content(load.changes().size(), load::formatCsv, () -> {}, _ -> {}))
+                .start();
+    }
+
     /// Retries until the load has committed.
     static CompletableFuture<Void> pushLoad(SimulatedCluster cluster, TableDescriptor table, Load load) {
-        PushOptions options = PushOptions.parse(
-                Map.of(
-                        "timeout",
-                        "8",
-                        "columns",
-                        load.columns().fieldNames + ",__op",
-                        "partial_columns",
-                        String.valueOf(load.columns() != KeyTableModel.Columns.ALL)),
-                InputDialect.NATIVE);
-        var request = new PushRequest(Workload.DATABASE, table.getName(), load.label(), "gateway", options);
-        String csv = load.changes().stream().map(Change::formatCsv).collect(Collectors.joining());
+        PushRequest request = load.createRequest(table, "gateway");
+        String csv = load.formatCsv(0, load.changes().size());
         return Workload.callRandomNode(
                         cluster,
                         REQUEST_TIMEOUT,

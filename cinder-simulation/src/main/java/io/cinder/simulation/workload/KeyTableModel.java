@@ -3,10 +3,15 @@ package io.cinder.simulation.workload;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import io.cinder.core.id.Label;
+import io.cinder.format.InputDialect;
+import io.cinder.load.push.PushOptions;
+import io.cinder.load.push.PushRequest;
+import io.cinder.protocol.metadata.TableDescriptor;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /// The rows of a key table, by applying its changes one after the other. It shares no code with storage.
@@ -33,7 +38,29 @@ final class KeyTableModel {
         }
     }
 
-    record Load(Label label, Columns columns, List<Change> changes) {}
+    record Load(Label label, Columns columns, List<Change> changes) {
+        String formatCsv(int startIndex, int endIndex) {
+            return changes.subList(startIndex, endIndex).stream()
+                    .map(Change::formatCsv)
+                    .collect(Collectors.joining());
+        }
+
+        PushRequest createRequest(TableDescriptor table, String userName) {
+            Map<String, String> options = Map.of(
+                    "timeout",
+                    "8",
+                    "columns",
+                    columns.fieldNames + ",__op",
+                    "partial_columns",
+                    String.valueOf(columns != Columns.ALL));
+            return new PushRequest(
+                    Workload.DATABASE,
+                    table.getName(),
+                    label,
+                    userName,
+                    PushOptions.parse(options, InputDialect.NATIVE));
+        }
+    }
 
     private KeyTableModel() {}
 

@@ -31,6 +31,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ final class TwoPhaseLoad {
     private static final Logger LOG = LoggerFactory.getLogger(TwoPhaseLoad.class);
     private static final PushOptions OPTIONS =
             PushOptions.parse(Map.of("timeout", "8", "columns", Payload.COLUMN_NAMES), InputDialect.NATIVE);
-    private static final String USER_NAME = "sink";
+    static final String USER_NAME = "sink";
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
     private static final int MAX_COMMIT_DELAY_MILLIS = 10_000;
     private static final int MAX_RETRY_DELAY_MILLIS = 300;
@@ -54,22 +55,41 @@ final class TwoPhaseLoad {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final RandomGenerator random;
-    private final TableModel table;
+
     private final boolean tableIsAltered;
-    private final Payload payload;
+    private final Content content;
     private final PushRequest request;
     private final CompletableFuture<Void> finalAnswer = new CompletableFuture<>();
     private @Nullable SimulatedNode lastSilentNode;
 
+    /// @param formatCsv returns the rows from its first index to its exclusive second
+    record Content(
+            int rowCount,
+            BiFunction<Integer, Integer, String> formatCsv,
+            Runnable beforeCommit,
+            Consumer<PushOutcome> checkOutcome) {}
+
     /// @param tableIsAltered whether forced DDL may abort a prepared transaction
     TwoPhaseLoad(SimulatedCluster cluster, TableModel table, boolean tableIsAltered, Payload payload) {
+        this(
+                cluster,
+                new PushRequest(Workload.DATABASE, table.getName(), payload.getLabel(), USER_NAME, OPTIONS),
+                tableIsAltered,
+                new Content(
+                        payload.rowCount(),
+                        payload::formatCsv,
+                        () -> table.recordAttempt(payload),
+                        outcome -> table.checkOutcome(payload, outcome)));
+    }
+
+    TwoPhaseLoad(SimulatedCluster cluster, PushRequest request, boolean tableIsAltered, Content content) {
         this.cluster = cluster;
         this.scheduler = cluster.getClientScheduler();
         this.random = cluster.getSimulation().getRandom();
-        this.table = table;
+
         this.tableIsAltered = tableIsAltered;
-        this.payload = payload;
-        this.request = new PushRequest(Workload.DATABASE, table.getName(), payload.getLabel(), USER_NAME, OPTIONS);
+        this.content = content;
+        this.request = request;
     }
 
     CompletableFuture<Void> start() {
@@ -80,12 +100,12 @@ final class TwoPhaseLoad {
     private void prepareRows() {
         Futures.addCallback(
                 random.nextBoolean()
-                        ? pushRows(null, 0, payload.rowCount())
+                        ? pushRows(null, 0, content.rowCount())
                         : beginTransaction(null).thenCompose(this::prepareInSteps),
                 scheduler,
                 id -> scheduler.schedule(cluster.drawDuration(MAX_COMMIT_DELAY_MILLIS), () -> {
                     // Until now, the model reports any visible row of the payload as a violation.
-                    table.recordAttempt(payload);
+                    content.beforeCommit().run();
                     commitTransaction(id);
                 }),
                 failure -> retryLater(failure, this::abortLabel));
@@ -93,7 +113,7 @@ final class TwoPhaseLoad {
 
     private CompletableFuture<TransactionId> beginTransaction(@Nullable TransactionId previousId) {
         var begin = new TransactionRequest(
-                Workload.DATABASE, table.getName(), payload.getLabel(), USER_NAME, OPTIONS.timeout(), LoadSource.PUSH);
+                Workload.DATABASE, request.tableName(), request.label(), USER_NAME, OPTIONS.timeout(), LoadSource.PUSH);
         return callNode(services -> getTransactions(services).beginTransaction(begin, null, null, previousId, null))
                 .thenCompose(response -> switch (response.outcome()) {
                     case OPENED ->
@@ -104,9 +124,9 @@ final class TwoPhaseLoad {
     }
 
     private CompletableFuture<TransactionId> prepareInSteps(TransactionId id) {
-        int splitRowIndex = random.nextInt(payload.rowCount() + 1);
+        int splitRowIndex = random.nextInt(content.rowCount() + 1);
         return pushRows(id, 0, splitRowIndex)
-                .thenCompose(_ -> pushRows(id, splitRowIndex, payload.rowCount()))
+                .thenCompose(_ -> pushRows(id, splitRowIndex, content.rowCount()))
                 .thenCompose(_ -> runStep(
                         new TransactionSelector.ById(id),
                         (steps, status) -> steps.prepareTransaction(status, OPTIONS.preparedTimeout(), Addressing.ID)))
@@ -124,8 +144,9 @@ final class TwoPhaseLoad {
         return callNode(services -> {
                     InputQueue body = services.pushes().createBody(OptionalLong.empty(), () -> {});
                     body.addBytes(
-                            ByteBuffer.wrap(
-                                    payload.formatCsv(fromRowIndex, toRowIndex).getBytes(UTF_8)),
+                            ByteBuffer.wrap(content.formatCsv()
+                                    .apply(fromRowIndex, toRowIndex)
+                                    .getBytes(UTF_8)),
                             () -> {});
                     body.endInput();
                     return targetId == null
@@ -149,7 +170,7 @@ final class TwoPhaseLoad {
     private void abortLabel() {
         Futures.addCallback(
                 runStep(
-                        new TransactionSelector.ByLabel(payload.getLabel()),
+                        new TransactionSelector.ByLabel(request.label()),
                         (steps, status) -> steps.rollBackTransaction(status, USER_NAME, Addressing.ID)),
                 scheduler,
                 status -> {
@@ -166,7 +187,7 @@ final class TwoPhaseLoad {
     private void commitTransaction(TransactionId id) {
         Futures.addCallback(
                 runStep(
-                        new TransactionSelector.ByLabel(payload.getLabel()),
+                        new TransactionSelector.ByLabel(request.label()),
                         (steps, status) -> status.id().equals(id)
                                 ? steps.commitTransaction(status)
                                 : steps.rollBackTransaction(status, USER_NAME, Addressing.ID)),
@@ -174,12 +195,12 @@ final class TwoPhaseLoad {
                 status -> {
                     boolean committed = status.state() == LabelState.VISIBLE;
                     requireTrueAnswer(committed ? status.id().equals(id) : tableIsAltered, status);
-                    table.checkOutcome(
-                            payload,
-                            committed
-                                    ? new PushOutcome.Loaded(/* commitIndex= */ 0)
-                                    : new PushOutcome.Failed(
-                                            new CinderException(ErrorCode.TRANSACTION_ABORTED, status.toString())));
+                    content.checkOutcome()
+                            .accept(
+                                    committed
+                                            ? new PushOutcome.Loaded(/* commitIndex= */ 0)
+                                            : new PushOutcome.Failed(new CinderException(
+                                                    ErrorCode.TRANSACTION_ABORTED, status.toString())));
                     finalAnswer.complete(null);
                 },
                 failure -> {
@@ -193,7 +214,7 @@ final class TwoPhaseLoad {
     }
 
     private void retryLater(CinderException failure, Runnable retry) {
-        LOG.debug("The two-phase load of {} failed: {}", payload, failure.getMessage());
+        LOG.debug("The two-phase load of {} failed: {}", request.label(), failure.getMessage());
         ErrorCode code = failure.getCode();
         if (tableIsAltered && (code == ErrorCode.TABLE_NOT_FOUND || code == ErrorCode.INVALID_ARGUMENT)) {
             finalAnswer.complete(null);
@@ -239,7 +260,7 @@ final class TwoPhaseLoad {
         if (!condition) {
             throw new PromiseViolation(
                     PromiseViolation.Promise.TRUE_ANSWER,
-                    "The two-phase load of %s got answer=%s".formatted(payload, answer));
+                    "The two-phase load of %s got answer=%s".formatted(request.label(), answer));
         }
     }
 }

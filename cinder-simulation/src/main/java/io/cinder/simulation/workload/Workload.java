@@ -6,6 +6,7 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.server.NodeServices;
 import io.cinder.simulation.cluster.SimulatedCluster;
@@ -31,7 +32,7 @@ public final class Workload {
     private static final int SEEDS_PER_RECEIPT_CLIENT = 4;
     private static final int SEEDS_PER_VIEW_CLIENT = 4;
     private static final int SEEDS_PER_KEY_TABLE_CLIENT = 4;
-    /// These seeds always have key tables, with partial updates and `UPDATE` statements.
+    /// These seeds always have key tables, with partial updates, `UPDATE` statements, two-phase loads and splits.
     public static final Range<Long> KEY_CHANGE_SEEDS = Range.closedOpen(18_400_000L, 18_500_000L);
 
     private static final int MAX_ROW_COUNT = 40;
@@ -207,6 +208,17 @@ public final class Workload {
         return catalogChanges
                 .flatMap(CatalogClient::readAllReplicas)
                 .or(() -> receipts.flatMap(ReceiptClient::readAllReplicas));
+    }
+
+    /// Returns by how many buckets the key tables have grown.
+    public int countSplitBuckets() {
+        return keyCounters.isEmpty()
+                ? 0
+                : cluster.getSimulation().await(administrator.readCatalog()).tables().stream()
+                        .map(TableDescriptor::getSchema)
+                        .filter(TableSchema::isKeyTable)
+                        .mapToInt(schema -> Math.max(0, schema.bucketCount() - 2))
+                        .sum();
     }
 
     public int getRunningOperationCount() {

@@ -126,7 +126,8 @@ final class KeyCompactor {
         KeyTablet tablet = candidate.tablet;
         return tablet.getReplica().getSegmentCount() == 0
                 || (candidate.mergingRowsetCount == 0
-                        && tablet.findReverts() != null
+                        && tablet.findHistory() != null
+                        && !tablet.hasOutdatedBucket()
                         && !tablet.needsPass()
                         && findExpiredRowset(candidate) == null
                         && selectInputs(candidate, /* isIdle= */ true, Long.MAX_VALUE)
@@ -235,7 +236,8 @@ final class KeyCompactor {
         TabletSegments segments = tablet.getSegments();
         startRewrite(candidate, inputs, isLarge, (tabletLease, output) -> {
             long version = resolution.version();
-            KeyView view = tablet.createView(segments.openSegments(version), version, resolution.reverts());
+            KeyView view = tablet.createView(
+                    segments.openSegments(version), version, resolution.reverts(), resolution.bucket());
             var rows = KeyRewrites.SplitRows.read(inputs, view);
             if (!view.getCompleter().hasIncompleteRows()) {
                 tabletLease.close();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.file.FileLease;
 import io.cinder.storage.replica.Replica;
@@ -155,6 +156,7 @@ final class KeyResolver {
         final FileLease lease;
         final long version;
         final TransactionSet reverts;
+        final KeyBucket bucket;
 
         boolean derivesVectors = true;
         boolean isAborted;
@@ -173,13 +175,14 @@ final class KeyResolver {
             lease = tablet.getReplica().leaseRowsets();
             version = tablet.getReplica().getContiguousVersion();
             reverts = requireNonNull(tablet.findReverts());
+            bucket = tablet.getBucket();
         }
 
         /// Returns the next joins. If there are none, it sets the result.
         List<KeyJoin> planJoins() {
             if (view == null) {
                 List<KeySegment> opened = segments.openSegments(version);
-                view = tablet.createView(opened, version, reverts);
+                view = tablet.createView(opened, version, reverts, bucket);
                 joins = fitsMemory(view) ? new ResolutionPass(view, opened) : null;
             }
             List<KeyJoin> next = derivesVectors && joins != null ? joins.startNextJoins() : List.of();
@@ -191,7 +194,7 @@ final class KeyResolver {
                     .filter(entry -> entry.rowset().getVersions().getMaxVersion() <= version)
                     .map(entry -> RowsetSummary.compute(entry, finished))
                     .toList();
-            result = new KeyTablet.Resolution(segments, version, reverts, summaries);
+            result = new KeyTablet.Resolution(segments, version, reverts, bucket, summaries);
             return List.of();
         }
 

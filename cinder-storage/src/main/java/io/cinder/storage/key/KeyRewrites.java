@@ -148,7 +148,8 @@ final class KeyRewrites {
                 output.recordErasure(
                         segment.getVersions().intersect(history.startView().getRevertedVersions()),
                         history.startPosition(),
-                        history.startView().getVersion());
+                        history.startView().getVersion(),
+                        history.startView().getBucket().count());
             } else {
                 kept.add(handle);
             }
@@ -193,7 +194,8 @@ final class KeyRewrites {
                 output.recordErasure(
                         segment.getVersions().intersect(reverted),
                         history.startPosition(),
-                        history.startView().getVersion());
+                        history.startView().getVersion(),
+                        history.startView().getBucket().count());
                 output.mergeRows(retained, segment.getStamp());
             }
         }

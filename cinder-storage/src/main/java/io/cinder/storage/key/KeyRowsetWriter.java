@@ -35,6 +35,7 @@ final class KeyRowsetWriter {
     private VersionSet erasedReverts = VersionSet.EMPTY;
     private long minSnapshot;
     private long minSnapshotVersion;
+    private int erasedBucketCount;
     private long writtenRowCount;
     private boolean isUnmergeable;
 
@@ -62,7 +63,8 @@ final class KeyRowsetWriter {
             recordErasure(
                     segment.getErasedReverts(),
                     segment.getSegment().getMinSnapshot(),
-                    requireNonNull(segment.getStamp()).version());
+                    requireNonNull(segment.getStamp()).version(),
+                    requireNonNull(segment.getStamp()).bucketCount());
         } else if (segment.countRowsOutside(segment.getVersions()) > 0) {
             mergeRows(List.of(new SegmentSelection(segment.getSegment(), segment.getVersions())), segment.getStamp());
         } else {
@@ -73,7 +75,9 @@ final class KeyRowsetWriter {
     /// Records that rows are missing which the snapshots before `firstSnapshot` need.
     ///
     /// @param firstVersion that of the tablet at `firstSnapshot`
-    void recordErasure(VersionSet revertedVersions, long firstSnapshot, long firstVersion) {
+    /// @param bucketCount that of the partition then
+    void recordErasure(VersionSet revertedVersions, long firstSnapshot, long firstVersion, int bucketCount) {
+        erasedBucketCount = Math.max(erasedBucketCount, bucketCount);
         erasedReverts = erasedReverts.union(revertedVersions);
         if (firstSnapshot > minSnapshot) {
             minSnapshot = firstSnapshot;
@@ -102,8 +106,8 @@ final class KeyRowsetWriter {
 
     Rowset finishRowset(VersionSet versions) throws IOException {
         if (minSnapshot > 0 || segments.isEmpty()) {
-            segments.add(writer.finishSegment(
-                    ResolutionStamp.encodeErasure(schema, erasedReverts, minSnapshot, minSnapshotVersion)));
+            segments.add(writer.finishSegment(ResolutionStamp.encodeErasure(
+                    schema, erasedReverts, minSnapshot, minSnapshotVersion, erasedBucketCount)));
         }
         writer.syncSegments();
         return new Rowset(versions, null, segments).withUnmergeable(isUnmergeable);

@@ -1,24 +1,29 @@
 package io.cinder.storage.key;
 
 import com.google.common.collect.Range;
+import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.ColumnMask;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.replica.TabletSnapshot;
+import io.cinder.storage.segment.BucketFunction;
 import io.cinder.storage.segment.ColumnChunk;
 import io.cinder.storage.segment.KeyFilter;
 import io.cinder.storage.segment.KeyIndex;
 import io.cinder.storage.segment.ResolutionStamp;
+import io.cinder.storage.segment.RowBitmap;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.SegmentVersion;
 import io.cinder.storage.segment.SnapshotPositions;
 import io.cinder.storage.segment.VersionSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,12 +53,14 @@ final class KeySegment implements AutoCloseable {
 
     private final Map<Integer, Long> firstVersionsByEpoch = new ConcurrentHashMap<>();
     private final Map<Integer, List<ColumnMask>> masksByRowGroup = new ConcurrentHashMap<>();
+    private final Map<List<Object>, long[]> foreignRows = new ConcurrentHashMap<>();
     private final CompletedChunkCache completedChunks;
     private volatile @Nullable SupersededRows vector;
     private volatile @Nullable Reverts lastReverts;
     private volatile @Nullable Range<TransactionId> transactionRange;
     private volatile boolean hasReadFailure;
     private volatile boolean isObsolete;
+    private volatile long columnBytes;
 
     private record Reverts(TransactionSet transactions, VersionSet versions) {}
 
@@ -163,6 +170,32 @@ final class KeySegment implements AutoCloseable {
                             .mapToObj(code -> ColumnMask.parse(texts.getString(code)))
                             .toList();
                 });
+    }
+
+    /// Returns the size of its values, without its index and its fixed overhead.
+    long getColumnBytes(TableSchema schema) {
+        if (columnBytes == 0) {
+            columnBytes = schema.getVisibleColumns().stream()
+                    .flatMapToLong(column -> IntStream.range(0, segment.getRowGroupCount())
+                            .mapToLong(rowGroupIndex -> segment.getChunkSizeBytes(rowGroupIndex, column)))
+                    .sum();
+        }
+        return columnBytes;
+    }
+
+    /// Sets the bit of each row of a row group that is not in `bucket`. It blocks, unless they are cached.
+    void readForeignRows(int rowGroupIndex, KeyBucket bucket, TableSchema schema, long[] words) {
+        List<Object> key = List.of(rowGroupIndex, bucket);
+        long[] foreign = foreignRows.get(key);
+        if (foreign == null) {
+            foreign = computeForeignRows(rowGroupIndex, bucket, schema);
+            if (indexMemory.tryAddBytes(ENTRY_OVERHEAD_BYTES + (long) Long.BYTES * foreign.length)) {
+                foreignRows.put(key, foreign);
+            }
+        }
+        for (int index = 0; index < words.length; index++) {
+            words[index] |= foreign[index];
+        }
     }
 
     /// Sets the bit of each tombstone of a row group in `words`. It blocks.
@@ -283,6 +316,22 @@ final class KeySegment implements AutoCloseable {
         indexMemory.close();
         vectorMemory.close();
         completedChunks.close();
+    }
+
+    private long[] computeForeignRows(int rowGroupIndex, KeyBucket bucket, TableSchema schema) {
+        int count = segment.getRowCount(rowGroupIndex);
+        List<ColumnVector> vectors = new ArrayList<>();
+        for (int columnId : schema.hashColumnIds()) {
+            Column column = schema.columns().get(schema.getColumnIndex(columnId));
+            vectors.add(ColumnVector.create(column.type(), count));
+            readChunk(rowGroupIndex, column).decodeRows(0, count, vectors.getLast());
+        }
+        long[] hashes = BucketFunction.computeHashes(vectors, count);
+        long[] words = RowBitmap.allocateWords(count);
+        for (int row = 0; row < count; row++) {
+            words[row / Long.SIZE] |= bucket.containsHash(hashes[row]) ? 0 : 1L << row;
+        }
+        return words;
     }
 
     private synchronized void cacheDirectory(int rowGroupIndex, KeyIndex.Directory directory) {

@@ -2,8 +2,10 @@ package io.cinder.storage.key;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.correction.ReadKeyHistory;
+import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.compaction.IdleDetector;
 import io.cinder.storage.replica.Replica;
@@ -35,7 +37,12 @@ final class KeyTablet {
     /// The outcome of a [ResolutionPass].
     ///
     /// @param summaries of the rowsets without a later version
-    record Resolution(TabletSegments segments, long version, TransactionSet reverts, List<RowsetSummary> summaries) {}
+    record Resolution(
+            TabletSegments segments,
+            long version,
+            TransactionSet reverts,
+            KeyBucket bucket,
+            List<RowsetSummary> summaries) {}
 
     private final Context context;
     private final Replica replica;
@@ -101,6 +108,18 @@ final class KeyTablet {
         updateReverts(response.reverts(), SnapshotPositions.computePosition(context.epoch(), response.logIndex()));
     }
 
+    /// Returns the last known one, which a split may have halved since.
+    KeyBucket getBucket() {
+        return history == null ? KeyBucket.ALL : history.buckets().getOrDefault(replica.getTabletId(), KeyBucket.ALL);
+    }
+
+    /// Returns whether the tablet may have been split since its history was read.
+    boolean hasOutdatedBucket() {
+        return history != null
+                && history.schemaVersion()
+                        < context.replicas().getSchema(replica).version();
+    }
+
     long getKnownStartVersion() {
         return history == null ? 0 : getStartVersion(history);
     }
@@ -116,17 +135,26 @@ final class KeyTablet {
 
     void setResolution(Resolution result) {
         resolution = result;
+        context.replicas()
+                .setLiveSize(
+                        replica,
+                        new Heartbeat.LiveSize(
+                                result.summaries().stream()
+                                        .mapToLong(RowsetSummary::liveBytes)
+                                        .sum(),
+                                result.bucket().count()));
     }
 
     /// Returns whether a pass would derive anything. While a repair replaces resolved versions, it would lose facts.
     boolean needsPass() {
         long version = replica.getContiguousVersion();
-        return reverts != null
+        return history != null
                 && version > 0
                 && (resolution == null
                         || (version >= resolution.version()
                                 && (version > resolution.version()
                                         || !resolution.reverts().equals(reverts)
+                                        || !resolution.bucket().equals(getBucket())
                                         || !resolution.segments().equals(getSegments()))));
     }
 
@@ -140,8 +168,8 @@ final class KeyTablet {
     }
 
     /// Any thread may call this. It blocks.
-    KeyView createView(List<KeySegment> opened, long version, TransactionSet viewReverts) {
-        return new KeyView(schema, opened, version, viewReverts, context.epoch());
+    KeyView createView(List<KeySegment> opened, long version, TransactionSet viewReverts, KeyBucket bucket) {
+        return new KeyView(schema, opened, version, viewReverts, context.epoch(), bucket);
     }
 
     /// Any thread may call this. It blocks.
@@ -150,9 +178,10 @@ final class KeyTablet {
     KeyRewrites.History openHistory(TabletSegments source, ReadKeyHistory.Response response) {
         long version = getStartVersion(response);
         List<KeySegment> opened = source.openSegments(version);
+        KeyBucket bucket = response.startBuckets().getOrDefault(replica.getTabletId(), KeyBucket.ALL);
         return new KeyRewrites.History(
-                createView(opened, version, response.startReverts()),
-                createView(opened, version, response.reverts()),
+                createView(opened, version, response.startReverts(), bucket),
+                createView(opened, version, response.reverts(), bucket),
                 SnapshotPositions.computePosition(context.epoch(), response.startIndex()));
     }
 

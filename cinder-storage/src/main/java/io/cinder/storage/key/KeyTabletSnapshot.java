@@ -1,5 +1,7 @@
 package io.cinder.storage.key;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Workers;
@@ -33,7 +35,8 @@ record KeyTabletSnapshot(KeyTablet tablet, TabletSnapshot lease, TabletSegments 
                 throw new ErasedSnapshotException(tablet.getReplica().getTabletId());
             }
             TransactionSet reverts = tablet.shareReverts(scope.getReverts(), scope.position());
-            return tablet.createView(opened, version, reverts).selectWinners(scope.includesTombstones());
+            return tablet.createView(opened, version, reverts, requireNonNull(scope.bucket()))
+                    .selectWinners(scope.includesTombstones());
         } catch (CinderException failure) {
             if (TabletSnapshot.isDamage(failure)) {
                 tablet.reportDamage(segments, failure);

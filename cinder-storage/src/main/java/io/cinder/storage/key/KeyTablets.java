@@ -75,7 +75,10 @@ public final class KeyTablets {
                 new KeyRowsetWriter.Resources(mergers, environment.memory().getPool(MemoryShare.COMPACTION), config));
         resolver = new KeyResolver(environment, memory, tablets.values(), this::startMerges);
         compactor = new KeyCompactor(environment, replacer, config);
-        histories = new HistoryReader(context, this::startMerges);
+        histories = new HistoryReader(context, tablet -> {
+            requestPass(tablet);
+            startMerges(tablet);
+        });
         nextHistoryNanos = environment.scheduler().getNanoTime();
         replicas.addListener(this::handleReplicaChange);
     }
@@ -101,6 +104,7 @@ public final class KeyTablets {
         for (KeyTablet tablet : compactor.startDueMerges()) {
             requestPass(tablet);
         }
+        tablets.values().stream().filter(KeyTablet::hasOutdatedBucket).forEach(histories::requestHistory);
         long nowNanos = environment.scheduler().getNanoTime();
         if (nowNanos - nextHistoryNanos >= 0) {
             nextHistoryNanos =
@@ -229,7 +233,7 @@ public final class KeyTablets {
     }
 
     private void requestPass(KeyTablet tablet) {
-        if (isEnabled && tablet.findReverts() == null) {
+        if (isEnabled && tablet.findHistory() == null) {
             histories.requestHistory(tablet);
         } else if (isEnabled) {
             resolver.requestPass(tablet);

@@ -2,6 +2,7 @@ package io.cinder.storage.key;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.segment.ResolutionStamp;
@@ -21,6 +22,8 @@ final class KeyView {
 
     private final long version;
     private final int epoch;
+    private final TableSchema schema;
+    private final KeyBucket bucket;
     private final VersionSet revertedVersions;
     private final VersionSet effectiveVersions;
     private final RowCompleter completer;
@@ -42,10 +45,19 @@ final class KeyView {
     /// It blocks.
     ///
     /// @param segments hold every version up to `version`, and may hold later ones
-    KeyView(TableSchema schema, List<KeySegment> segments, long version, TransactionSet reverts, int epoch) {
+    /// @param bucket the rows of other buckets count as superseded
+    KeyView(
+            TableSchema schema,
+            List<KeySegment> segments,
+            long version,
+            TransactionSet reverts,
+            int epoch,
+            KeyBucket bucket) {
+        this.schema = schema;
+        this.bucket = bucket;
         this.version = version;
         this.epoch = epoch;
-        checkErasuresHold(segments, version, epoch);
+        checkErasuresHold(segments, version, epoch, bucket);
         VersionSet reverted = VersionSet.EMPTY;
         for (KeySegment segment : segments) {
             VersionSet found = segment.hasRows() ? segment.findRevertedVersions(reverts) : segment.getErasedReverts();
@@ -66,6 +78,14 @@ final class KeyView {
 
     long getVersion() {
         return version;
+    }
+
+    KeyBucket getBucket() {
+        return bucket;
+    }
+
+    TableSchema getSchema() {
+        return schema;
     }
 
     VersionSet getRevertedVersions() {
@@ -97,6 +117,7 @@ final class KeyView {
         return stamp != null
                         && stamp.epoch() == epoch
                         && stamp.version() <= version
+                        && (stamp.kind() != ResolutionStamp.Kind.HISTORY || stamp.bucketCount() <= bucket.count())
                         && stamp.revertedVersions().equals(limitVersions(revertedVersions, stamp.version()))
                 ? stamp.version()
                 : 0;
@@ -104,7 +125,8 @@ final class KeyView {
 
     /// Returns a stamp with this view's knowledge up to `stampedVersion`.
     ResolutionStamp createStamp(ResolutionStamp.Kind kind, long stampedVersion) {
-        return new ResolutionStamp(kind, epoch, stampedVersion, limitVersions(revertedVersions, stampedVersion));
+        return new ResolutionStamp(
+                kind, epoch, stampedVersion, limitVersions(revertedVersions, stampedVersion), bucket.count());
     }
 
     /// Returns the row of each key.
@@ -162,13 +184,14 @@ final class KeyView {
     /// Throws if a recovery of the coordinators has discarded a load whose predecessors are already erased. Its
     /// version is then missing, or belongs to a load of a later epoch. No merge removes that evidence, because it
     /// needs a view.
-    private static void checkErasuresHold(List<KeySegment> segments, long version, int epoch) {
+    private static void checkErasuresHold(List<KeySegment> segments, long version, int epoch, KeyBucket bucket) {
         for (KeySegment segment : segments) {
             ResolutionStamp stamp = segment.getStamp();
             if (stamp != null
                     && stamp.epoch() < epoch
                     && stamp.kind() == ResolutionStamp.Kind.ERASURE
                     && (version < stamp.version()
+                            || bucket.count() < stamp.bucketCount()
                             || segments.stream()
                                     .anyMatch(other -> other.hasRows()
                                             && other.getVersions().getMinVersion() <= stamp.version()
@@ -198,6 +221,12 @@ final class KeyView {
                     ? words
                     : RowBitmap.allocateWords(segment.getSegment().getRowCount(rowGroupIndex));
             segment.readTombstones(rowGroupIndex, words);
+        }
+        if (!segment.getIndex().getHashSpread().isWithin(bucket)) {
+            words = words != null
+                    ? words
+                    : RowBitmap.allocateWords(segment.getSegment().getRowCount(rowGroupIndex));
+            segment.readForeignRows(rowGroupIndex, bucket, schema, words);
         }
         RowMask.RowGroupMask unmarked = words == null ? ALL_ROWS : new RowBitmap(words);
         long checkedVersion = marks == null ? getStampedVersion(segment) : marks.checkedVersion();
@@ -229,7 +258,9 @@ final class KeyView {
 
     private SupersededRows.@Nullable Marks findMarks(KeySegment segment, int rowGroupIndex) {
         SupersededRows vector = segment.getVector();
-        return vector != null && revertedVersions.equals(limitVersions(vector.getRevertedVersions(), version))
+        return vector != null
+                        && vector.getBucketCount() <= bucket.count()
+                        && revertedVersions.equals(limitVersions(vector.getRevertedVersions(), version))
                 ? vector.copyMarks(rowGroupIndex, version)
                 : null;
     }

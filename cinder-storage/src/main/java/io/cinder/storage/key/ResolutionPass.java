@@ -31,6 +31,7 @@ final class ResolutionPass {
             SupersededRows vector = segment.getVector();
             if (vector != null
                     && vector.getRevertedVersions().equals(view.getRevertedVersions())
+                    && vector.getBucketCount() <= view.getBucket().count()
                     && vector.getCheckedVersion() <= view.getVersion()) {
                 resolvedVersion = Math.max(resolvedVersion, vector.getCheckedVersion());
             } else {
@@ -41,6 +42,7 @@ final class ResolutionPass {
             if (vector.getCheckedVersion() < stampedVersion) {
                 vector.raiseMinVersion(stampedVersion);
             }
+            vector.setBucketCount(view.getBucket().count());
             segment.setVector(vector);
             segments.add(new JoinPlan.Member(source, vector));
         }

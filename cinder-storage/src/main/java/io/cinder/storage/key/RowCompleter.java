@@ -65,7 +65,10 @@ final class RowCompleter {
             }
         }
         for (KeySegment segment : incomplete.isEmpty() ? List.<KeySegment>of() : segments) {
-            boolean isSuperseded = view.isHistory(segment) && view.getStampedVersion(segment) < firstIncompleteVersion;
+            // A merge also completes the rows of other buckets, which are history whether or not they are superseded.
+            boolean isSuperseded = view.isHistory(segment)
+                    && view.getStampedVersion(segment) < firstIncompleteVersion
+                    && segment.getIndex().getHashSpread().isWithin(view.getBucket());
             if (segment.hasRows()
                     && !isSuperseded
                     && !view.getEffectiveVersions(segment).isEmpty()) {

@@ -5,9 +5,11 @@ import io.cinder.storage.replica.Rowset;
 
 /// What [KeyCompactionPolicy] knows of a rowset. Its *active* segments are those with rows that are not history.
 ///
-/// @param deadRowCount the rows of the active segments that are superseded, reverted or hidden
+/// @param deadRowCount the rows of the active segments that are superseded, reverted or hidden, with an estimate of
+///     those in other buckets
 /// @param minHistoryVersion the lowest stamped version of its history segments, or the maximum if it has none
 /// @param isIncomplete see [RowCompleter]
+/// @param liveBytes an estimate of the values of the other rows
 record RowsetSummary(
         KeyRowset entry,
         int activeSegmentCount,
@@ -16,7 +18,8 @@ record RowsetSummary(
         long deadRowCount,
         long versionTableBytes,
         long minHistoryVersion,
-        boolean isIncomplete) {
+        boolean isIncomplete,
+        long liveBytes) {
     private static final int TYPICAL_ROW_BYTES = 32;
 
     /// It blocks.
@@ -25,6 +28,7 @@ record RowsetSummary(
         long sizeBytes = 0;
         long rowCount = 0;
         long deadRowCount = 0;
+        long liveBytes = 0;
         long versionTableBytes = 0;
         long minHistoryVersion = Long.MAX_VALUE;
         boolean isIncomplete = false;
@@ -39,8 +43,15 @@ record RowsetSummary(
                 sizeBytes += segment.getSegment().getSizeBytes();
                 rowCount += segment.getRowCount();
                 versionTableBytes += segment.getSegment().getVersionTableBytes();
-                deadRowCount += (vector == null ? 0 : vector.getRowCount())
-                        + segment.countRowsOutside(view.getEffectiveVersions(segment));
+                long liveCount = segment.getRowCount()
+                        - (vector == null ? 0 : vector.getRowCount())
+                        - segment.countRowsOutside(view.getEffectiveVersions(segment));
+                liveCount /= segment.getIndex()
+                        .getHashSpread()
+                        .countBuckets(view.getBucket().count());
+                deadRowCount += segment.getRowCount() - liveCount;
+                liveBytes +=
+                        (long) ((double) segment.getColumnBytes(view.getSchema()) * liveCount / segment.getRowCount());
             }
         }
         return new RowsetSummary(
@@ -51,7 +62,8 @@ record RowsetSummary(
                 deadRowCount,
                 versionTableBytes,
                 minHistoryVersion,
-                isIncomplete);
+                isIncomplete,
+                liveBytes);
     }
 
     /// Describes a rowset that no view covers.
@@ -61,7 +73,7 @@ record RowsetSummary(
         // The segments of a merged one may be history, which a merge does not reduce.
         int segmentCount = rowset.getLoadTransactionId() == null ? 1 : rowset.getSegmentCount();
         return new RowsetSummary(
-                entry, segmentCount, sizeBytes, sizeBytes / TYPICAL_ROW_BYTES, 0, 0, Long.MAX_VALUE, false);
+                entry, segmentCount, sizeBytes, sizeBytes / TYPICAL_ROW_BYTES, 0, 0, Long.MAX_VALUE, false, 0);
     }
 
     Rowset getRowset() {

@@ -31,6 +31,7 @@ final class SupersededRows {
 
     private final int[] logSizes;
     private long logSize;
+    private volatile int bucketCount;
     private long minVersion;
     private long maxMarkedVersion;
     private long checkedVersion;
@@ -53,6 +54,15 @@ final class SupersededRows {
 
     VersionSet getRevertedVersions() {
         return revertedVersions;
+    }
+
+    /// Returns the bucket count of the last pass, which may have left the rows of other buckets unmarked.
+    int getBucketCount() {
+        return bucketCount;
+    }
+
+    void setBucketCount(int count) {
+        bucketCount = count;
     }
 
     /// Returns the version up to which every superseded row is marked.

@@ -15,6 +15,9 @@
 /// **Partial rows** rank like whole ones, and inherit their other columns from the key's row before their load. A merge
 /// stores those values, and [RowCompleter] computes them until then, and again after a revert.
 ///
+/// **Splits** leave a tablet with rows of other buckets. A view has the bucket of its reader's layout, and treats those
+/// as superseded, so merges move them to history segments.
+///
 /// **Erasure.** A history segment is dropped once the table's snapshot history starts after its stamp, because no
 /// snapshot can read it and no revert can bring its rows back. A row that wins at the start of the history is never
 /// erased, not even a tombstone. So any combination of rowsets that covers the versions gives the same answers,

@@ -44,7 +44,8 @@ final class SizeReporter {
         return new Heartbeat.SizeReport(
                 remainingCount > 0 ? 0 : fullReportSequenceNumber,
                 unacknowledgedReplicas.stream()
-                        .map(replica -> new Heartbeat.ReplicaSize(replica.getTabletId(), replica.getSizeBytes()))
+                        .map(replica -> new Heartbeat.ReplicaSize(
+                                replica.getTabletId(), replica.getSizeBytes(), replica.findLiveSize()))
                         .toList());
     }
 

@@ -6,6 +6,7 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.HedgedAttempts;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
+import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.replica.FetchVersions;
 import io.cinder.protocol.replica.RepairPriority;
 import io.cinder.storage.replica.Replica;
@@ -68,9 +69,17 @@ final class HedgedImport implements CopyControl {
 
     /// Returns the number of bytes installed, or 0 if no peer has any of the versions, once the limits allow more.
     CompletableFuture<Long> importVersions() {
-        startAttempt();
+        if (request.urgent() || !replicas.isKeyTablet(replica)) {
+            startAttempt();
+        } else {
+            Futures.addCallback(
+                    peers.readSplitSource(replica.getTabletId()),
+                    scheduler,
+                    this::startAtSource,
+                    _ -> startAtSource(Optional.empty()));
+        }
         return result.thenCompose(importedBytes -> {
-            if (importedBytes == 0 && emptyNodeIds.containsAll(replica.getPeerNodeIds())) {
+            if (importedBytes == 0 && !readsSplitSource() && emptyNodeIds.containsAll(replica.getPeerNodeIds())) {
                 replicas.unmaskLastCopies(replica, VersionSet.fromArray(request.versionRanges()));
             }
             return delay.thenApply(_ -> importedBytes);
@@ -117,6 +126,28 @@ final class HedgedImport implements CopyControl {
         }
     }
 
+    /// Until a split ends, its new tablet has the same versions as its source, whose replicas have all of them.
+    private void startAtSource(Optional<TabletDescriptor> source) {
+        source.ifPresent(tablet -> {
+            request = new FetchVersions(request.epoch(), tablet.id(), request.versionRanges(), request.urgent());
+            unusedNodeIds.clear();
+            unusedNodeIds.addAll(tablet.replicaNodeIds());
+        });
+        startAttempt();
+    }
+
+    private boolean readsSplitSource() {
+        return !request.tabletId().equals(replica.getTabletId());
+    }
+
+    /// Afterwards the tablets have different versions, so a response counts only if the split has outlasted it.
+    private CompletableFuture<Optional<FetchVersions.Response>> checkSplitIsRunning(
+            Optional<FetchVersions.Response> response) {
+        return response.isEmpty() || !readsSplitSource()
+                ? CompletableFuture.completedFuture(response)
+                : peers.readSplitSource(replica.getTabletId()).thenApply(source -> source.flatMap(_ -> response));
+    }
+
     private void startAttempt() {
         attempts.startAttempt(
                 attemptCount++,
@@ -137,15 +168,16 @@ final class HedgedImport implements CopyControl {
 
     private CompletableFuture<Long> importFromAnyPeer() {
         Runnable purgeCheck = replicas.getPurgeFence().createGenerationCheck(replica.getTableId());
-        CompletableFuture<Optional<FetchVersions.Response>> call = peers.callAnyPeer(
+        CompletableFuture<Optional<FetchVersions.Response>> call = peers.callAnyNode(
                 unusedNodeIds,
                 request,
                 request.urgent() ? PeerClient.URGENT_HEDGE_DELAY : BACKGROUND_HEDGE_DELAY,
                 this::recordResponse);
         awaitedResponse = call;
-        return call.thenCompose(response -> response.isEmpty() || result.isDone()
-                ? CompletableFuture.completedFuture(0L)
-                : importResponse(response.get(), purgeCheck));
+        return call.thenCompose(this::checkSplitIsRunning)
+                .thenCompose(response -> response.isEmpty() || result.isDone()
+                        ? CompletableFuture.completedFuture(0L)
+                        : importResponse(response.get(), purgeCheck));
     }
 
     /// Returns whether the peer has any of the versions.
@@ -169,7 +201,15 @@ final class HedgedImport implements CopyControl {
                 .trackImport(
                         sourceId,
                         unusedNodeIds,
-                        new RowsetImporter(replicas, peers, replica, response, workClass, this, purgeCheck)
+                        new RowsetImporter(
+                                        replicas,
+                                        peers,
+                                        replica,
+                                        request.tabletId(),
+                                        response,
+                                        workClass,
+                                        this,
+                                        purgeCheck)
                                 .importRowsets());
     }
 }

@@ -120,7 +120,14 @@ public final class MergeExchange implements MergeListener {
         CompletableFuture<Long> imported = requestRowsets(
                         acceptsInlineBytes(replica) ? announcement : announcement.withoutSegmentBytes())
                 .thenCompose(response -> new RowsetImporter(
-                                replicas, peers, replica, response, WorkClass.COPY, CopyControl.UNLIMITED, purgeCheck)
+                                replicas,
+                                peers,
+                                replica,
+                                replica.getTabletId(),
+                                response,
+                                WorkClass.COPY,
+                                CopyControl.UNLIMITED,
+                                purgeCheck)
                         .importRowsets());
         Futures.addCallback(imported, context.environment().scheduler(), _ -> finishFetch(), failure -> {
             finishFetch();

@@ -3,10 +3,13 @@ package io.cinder.storage.repair;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.HedgedAttempts;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.node.PeerHealth;
+import io.cinder.protocol.replica.ReadSplitSource;
 import io.cinder.protocol.rpc.Message;
 import io.cinder.protocol.rpc.Request;
 import java.time.Duration;
@@ -28,6 +31,8 @@ public final class PeerClient {
     private static final Duration HEDGED_CALL_TIMEOUT = Duration.ofSeconds(20);
     /// After this time, the peers that had nothing are asked again while another is silent.
     private static final Duration REPEAT_DELAY = Duration.ofMillis(200);
+
+    private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(2);
 
     /// Ranges that are requested ahead take at most 1/64 of the heap.
     private static final long HEAP_BYTES_PER_READ_AHEAD = 64 << 20;
@@ -64,6 +69,13 @@ public final class PeerClient {
         return sourceRanking;
     }
 
+    /// Returns the tablet from which a split fills `tabletId`, if there is one.
+    CompletableFuture<Optional<TabletDescriptor>> readSplitSource(TabletId tabletId) {
+        return context.coordinator()
+                .call(new ReadSplitSource(tabletId), COORDINATOR_TIMEOUT)
+                .thenApply(response -> Optional.ofNullable(response.source()));
+    }
+
     void sendMessage(NodeId nodeId, Message message) {
         context.metadata()
                 .findCachedNode(nodeId)
@@ -96,6 +108,13 @@ public final class PeerClient {
             List<NodeId> nodeIds, Request<R> request, Duration hedgeDelay, Predicate<R> isUseful) {
         List<NodeId> peers = new ArrayList<>(nodeIds);
         peers.remove(context.incarnation().nodeId());
+        return callAnyNode(peers, request, hedgeDelay, isUseful);
+    }
+
+    /// Like [#callAnyPeer], and may call this node too.
+    <R> CompletableFuture<Optional<R>> callAnyNode(
+            List<NodeId> nodeIds, Request<R> request, Duration hedgeDelay, Predicate<R> isUseful) {
+        List<NodeId> peers = new ArrayList<>(nodeIds);
         Collections.shuffle(peers, context.environment().random());
         peers.sort(Comparator.comparing(health::getStatus).thenComparing(sourceRanking.getOrder()));
         var call = new HedgedCall<>(peers, request, hedgeDelay, isUseful);

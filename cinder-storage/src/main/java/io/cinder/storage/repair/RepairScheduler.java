@@ -138,7 +138,7 @@ public final class RepairScheduler {
                 && !backgroundRepairs.containsKey(replica)
                 && !urgentRepairs.containsKey(replica)
                 && !replica.isRemoved()
-                && !replica.getPeerNodeIds().isEmpty()
+                && (!replica.getPeerNodeIds().isEmpty() || replicas.isKeyTablet(replica))
                 && replica.getContiguousVersion() < lastVersion
                 && replica.selectDisk().getMonitor().hasSpaceForRepair()
                 && !isOverSegmentLimit.test(replica);

@@ -2,6 +2,7 @@ package io.cinder.storage.repair;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.publish.VersionBinding;
 import io.cinder.protocol.replica.FetchVersions;
@@ -37,6 +38,7 @@ final class RowsetImporter {
     private final ReplicaStore replicas;
 
     private final Replica replica;
+    private final TabletId sourceTabletId;
     private final FetchVersions.Response response;
     private final WorkClass workClass;
     private final StorageDisk disk;
@@ -49,6 +51,7 @@ final class RowsetImporter {
             ReplicaStore replicas,
             PeerClient peers,
             Replica replica,
+            TabletId sourceTabletId,
             FetchVersions.Response response,
             WorkClass workClass,
             CopyControl control,
@@ -56,6 +59,7 @@ final class RowsetImporter {
         this.purgeCheck = purgeCheck;
         this.replicas = replicas;
         this.replica = replica;
+        this.sourceTabletId = sourceTabletId;
         this.response = response;
         this.workClass = workClass;
         this.disk = replica.selectDisk();
@@ -82,7 +86,7 @@ final class RowsetImporter {
                         .sum());
         for (RemoteSegment segment : remote.segments()) {
             if (segment instanceof SegmentLocation location) {
-                var request = new ReadSegmentRange(response.source(), replica.getTabletId(), null, location);
+                var request = new ReadSegmentRange(response.source(), sourceTabletId, null, location);
                 copied = copied.thenCompose(_ -> copier.copySegment(request, purgeCheck))
                         .thenAccept(segments::add);
             }

@@ -8,6 +8,7 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.publish.VersionBinding;
 import io.cinder.storage.file.FileLease;
 import io.cinder.storage.file.LiveList;
@@ -49,6 +50,7 @@ public final class Replica {
     private int segmentCount;
     private long sizeBytes;
     private int mergeRank;
+    private Heartbeat.@Nullable LiveSize liveSize;
     private boolean removed;
 
     Replica(TabletId tabletId, TableId tableId, SegmentStore segments, Function<Rowset, SizeClass> classifier) {
@@ -97,6 +99,14 @@ public final class Replica {
 
     public long getSizeBytes() {
         return sizeBytes;
+    }
+
+    public Heartbeat.@Nullable LiveSize findLiveSize() {
+        return liveSize;
+    }
+
+    void setLiveSize(Heartbeat.LiveSize size) {
+        liveSize = size;
     }
 
     /// Returns the total number of deferred segments that reads have opened.

@@ -11,6 +11,7 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.publish.ReplicaAssignment;
 import io.cinder.protocol.publish.VersionBinding;
@@ -161,6 +162,13 @@ public final class ReplicaStore {
         if (assignment.discardedVersion() > replica.getDiscardedVersion()) {
             changeRowsets(replica, () -> replica.discardVersionsThrough(assignment.discardedVersion()));
         } else {
+            notifyListeners(replica);
+        }
+    }
+
+    public void setLiveSize(Replica replica, Heartbeat.LiveSize size) {
+        if (!replica.isRemoved() && !size.equals(replica.findLiveSize())) {
+            replica.setLiveSize(size);
             notifyListeners(replica);
         }
     }

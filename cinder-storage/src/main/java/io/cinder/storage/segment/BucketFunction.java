@@ -9,6 +9,7 @@ import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.core.schema.TableSchema;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /// Maps the hash columns of a row to a bucket. Stored data depends on the mapping, so it never changes.
 ///
 /// The hash starts at 0 and absorbs one word per column with the SplitMix64 step: a long's physical value; XXH3 of a
-/// string, or of a wide decimal's low and high words; 0 for NULL. The bucket is `hash * bucketCount / 2^64`.
+/// string, or of a wide decimal's low and high words; 0 for NULL. The bucket is `hash * bucketCount / 2^64`,
+/// or in a key table that of [KeyBucket].
 public final class BucketFunction {
     private static final Hasher64 XXH3 = Hashing.xxh3_64();
 
@@ -57,8 +59,11 @@ public final class BucketFunction {
 
     static void computeBuckets(TableSchema schema, ColumnBatch batch, long[] buckets) {
         computeHashes(schema, batch, buckets);
+        boolean isKeyTable = schema.isKeyTable();
         for (int row = 0; row < batch.getRowCount(); row++) {
-            buckets[row] = scaleHash(buckets[row], schema.bucketCount());
+            buckets[row] = isKeyTable
+                    ? KeyBucket.computeIndex(buckets[row], schema.bucketCount())
+                    : scaleHash(buckets[row], schema.bucketCount());
         }
     }
 

@@ -15,7 +15,7 @@ import java.util.BitSet;
 ///     Directory  := lastKeys:SortedKeys pageOffset:int32{pageCount + 1} checksum:int32
 ///     Tombstones := word:int64{ceil(rowCount / 64)} checksum:int32
 ///     Header     := lastKeys:SortedKeys (pagesLength:varint directoryLength:varint tombstoneCount:varint
-///                   partialRowCount:varint)*
+///                   partialRowCount:varint)* firstHash:varint hashStep:varint
 ///
 /// A directory has the last key of each page, and the header that of each row group. Methods named `read` may block.
 public final class KeyIndex {
@@ -28,6 +28,7 @@ public final class KeyIndex {
     private final int[] pagesLengths;
     private final int[] directoryLengths;
     private final int[] tombstoneCounts;
+    private final KeyHashSpread hashSpread;
     private final BitSet partialRowGroups = new BitSet();
 
     /// The pages of one row group.
@@ -68,6 +69,11 @@ public final class KeyIndex {
             tombstoneCounts[index] = input.readCount();
             partialRowGroups.set(index, input.readCount() > 0);
         }
+        hashSpread = new KeyHashSpread(input.readVarint(), input.readVarint());
+    }
+
+    public KeyHashSpread getHashSpread() {
+        return hashSpread;
     }
 
     /// Returns the last key of each row group.

@@ -2,15 +2,18 @@ package io.cinder.storage.segment;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.core.schema.ReplaceColumns;
 import io.cinder.core.schema.TableSchema;
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /// Writes the [KeyIndex] of one segment after another. Reusable; not thread-safe.
 ///
@@ -24,6 +27,7 @@ final class KeyIndexWriter {
 
     private EncodedKey key = new EncodedKey();
     private EncodedKey previousKey = new EncodedKey();
+    private @Nullable KeyHashSpread spread;
     private long[] filterWords = {};
     private long[] tombstoneWords = {};
 
@@ -37,6 +41,7 @@ final class KeyIndexWriter {
     void startSegment() {
         lastRowGroupKeys.clear();
         rowGroupEntries.setPosition(0);
+        spread = null;
         previousKey.encodeRow(new ColumnVector[0], 0);
     }
 
@@ -73,6 +78,7 @@ final class KeyIndexWriter {
             for (BlockValues column : keyColumns) {
                 column.decodeRows(blockStart, blockEnd);
             }
+            addHashes(schema, keyVectors, blockSize);
             LongVector sequenceValues = sequences == null ? null : decodeLongs(sequences, blockStart, blockEnd);
             LongVector versionValues = versions == null ? null : decodeLongs(versions, blockStart, blockEnd);
             LongVector positionValues = decodeLongs(positions, blockStart, blockEnd);
@@ -106,7 +112,21 @@ final class KeyIndexWriter {
         var header = new ByteWriter();
         SortedKeys.write(lastRowGroupKeys, header);
         header.writeBytes(rowGroupEntries.getBytes(), 0, rowGroupEntries.getPosition());
+        header.writeVarint(spread == null ? 0 : spread.first());
+        header.writeVarint(spread == null ? 0 : spread.step());
         return header.copyContents();
+    }
+
+    private void addHashes(TableSchema schema, ColumnVector[] keyVectors, int rowCount) {
+        if (spread != null && spread.step() == 1) {
+            return;
+        }
+        long[] hashes = BucketFunction.computeHashes(
+                Lists.transform(
+                        schema.hashColumnIds(),
+                        id -> keyVectors[schema.sortColumnIds().indexOf(id)]),
+                rowCount);
+        spread = (spread != null ? spread : new KeyHashSpread(KeyBucket.toKeyHash(hashes[0]), 0)).addHashes(hashes);
     }
 
     private void encodePageKeys(ColumnVector[] keyVectors, int startRow, int endRow, int filterWordCount) {

@@ -51,7 +51,8 @@ class KeyCompactionPolicyTest {
                     rowCount - (long) liveRowCount,
                     0,
                     Long.MAX_VALUE,
-                    /* isIncomplete= */ false);
+                    /* isIncomplete= */ false,
+                    /* liveBytes= */ 0);
         }
     }
 

@@ -12,6 +12,7 @@ import io.cinder.core.id.TransactionId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.segment.BatchEncoder;
@@ -132,7 +133,8 @@ class KeyViewTest {
         addLoad(schema, KeyShape.INTEGER, List.of(new Change(2, null, 30, false)));
         assertEquals(
                 List.of(10L, 30L),
-                readValues(new KeyView(tableSchema, segments, 2, TransactionSet.of(List.of()), EPOCH + 1)));
+                readValues(
+                        new KeyView(tableSchema, segments, 2, TransactionSet.of(List.of()), EPOCH + 1, KeyBucket.ALL)));
     }
 
     @Test
@@ -140,20 +142,22 @@ class KeyViewTest {
         TableSchema schema = createSchema(KeyShape.INTEGER, /* hasSequence= */ false);
         addLoad(schema, KeyShape.INTEGER, List.of(new Change(1, null, 10, false)));
         addLoad(schema, KeyShape.INTEGER, List.of(new Change(1, null, 20, false)));
-        ByteBuffer erasure =
-                ResolutionStamp.encodeErasure(schema, VersionSet.EMPTY, /* minSnapshot= */ 9, /* version= */ 2);
+        ByteBuffer erasure = ResolutionStamp.encodeErasure(
+                schema, VersionSet.EMPTY, /* minSnapshot= */ 9, /* version= */ 2, /* bucketCount= */ 1);
         segments.set(
                 0,
                 new KeySegment(
                         new SegmentSelection(Segment.open(SegmentSource.of(erasure)), VersionSet.of(1)), memory));
         TransactionSet none = TransactionSet.of(List.of());
-        assertEquals(List.of(20L), readValues(new KeyView(tableSchema, segments, 2, none, EPOCH + 1)));
+        assertEquals(List.of(20L), readValues(new KeyView(tableSchema, segments, 2, none, EPOCH + 1, KeyBucket.ALL)));
 
         Segment lost = segments.removeLast().getSegment();
-        assertThrows(CinderException.class, () -> new KeyView(tableSchema, segments, 1, none, EPOCH + 1));
+        assertThrows(
+                CinderException.class, () -> new KeyView(tableSchema, segments, 1, none, EPOCH + 1, KeyBucket.ALL));
         Segment reassigned = lost.bindVersion(2, new TransactionId(SnapshotPositions.computePosition(EPOCH + 1, 5)));
         segments.add(new KeySegment(new SegmentSelection(reassigned, VersionSet.of(2)), memory));
-        assertThrows(CinderException.class, () -> new KeyView(tableSchema, segments, 2, none, EPOCH + 1));
+        assertThrows(
+                CinderException.class, () -> new KeyView(tableSchema, segments, 2, none, EPOCH + 1, KeyBucket.ALL));
     }
 
     @Test
@@ -258,7 +262,7 @@ class KeyViewTest {
     }
 
     private KeyView createView(long version, List<TransactionId> reverts) {
-        return new KeyView(tableSchema, segments, version, TransactionSet.of(reverts), EPOCH);
+        return new KeyView(tableSchema, segments, version, TransactionSet.of(reverts), EPOCH, KeyBucket.ALL);
     }
 
     /// A pass that ends early leaves its marks, as after a failed read.

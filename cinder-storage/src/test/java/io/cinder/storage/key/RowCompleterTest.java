@@ -14,9 +14,11 @@ import io.cinder.core.schema.Column;
 import io.cinder.core.schema.ColumnMask;
 import io.cinder.core.schema.CurrentTimeDefault;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.KeyBucket;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.TransactionSet;
 import io.cinder.storage.segment.BatchEncoder;
+import io.cinder.storage.segment.BucketFunction;
 import io.cinder.storage.segment.ResolutionStamp;
 import io.cinder.storage.segment.ResolutionStamp.Kind;
 import io.cinder.storage.segment.Segment;
@@ -70,12 +72,14 @@ class RowCompleterTest {
     private final List<KeySegment> segments = new ArrayList<>();
     private SplittableRandom random = new SplittableRandom(0);
     private TableSchema schema = createSchema(/* hasSequence= */ false);
+    private KeyBucket bucket = KeyBucket.ALL;
+    private KeyBucket startBucket = KeyBucket.ALL;
     private int startVersion = 1;
     private int startRevertCount;
     private int erasureCount;
 
     @Test
-    void returnsRowsOfModelThroughMergesRevertsAndErasures() throws IOException {
+    void returnsRowsOfModelThroughMergesRevertsSplitsAndErasures() throws IOException {
         int totalErasureCount = 0;
         for (int seed = 0; seed < Integer.getInteger("cinder.seedCount", 40); seed++) {
             var test = new RowCompleterTest();
@@ -93,9 +97,9 @@ class RowCompleterTest {
         addLoad(createLoad(List.of(COLUMNS.get(0), COLUMNS.get(3)), 90_000, 70_000, 0));
         assertThat(segments.getLast().getSegment().getRowGroupCount()).isEqualTo(2);
 
-        checkView(2, reverts, "before the merge");
+        checkView(2, reverts, bucket, "before the merge");
         mergeSegments(reverts);
-        checkView(2, reverts, "after the merge");
+        checkView(2, reverts, bucket, "after the merge");
     }
 
     @Test
@@ -117,11 +121,12 @@ class RowCompleterTest {
         random = new SplittableRandom(seed);
         schema = createSchema(/* hasSequence= */ seed % 3 != 0);
         for (int step = 0; step < stepCount; step++) {
-            switch (loads.size() <= startVersion ? -1 : random.nextInt(14)) {
+            switch (loads.size() <= startVersion ? -1 : random.nextInt(15)) {
                 case 0, 1 -> runPass();
                 case 2, 3, 4 -> mergeSegments(drawReverts());
                 case 5 -> reverts.add(new TransactionId(random.nextInt(startVersion + 1, loads.size() + 1)));
                 case 6 -> expireHistory();
+                case 7 -> bucket = seed % 2 == 0 ? bucket : new KeyBucket(0, Math.min(4, 2 * bucket.count()));
                 default -> {
                     int readVersion = loads.isEmpty() || random.nextInt(6) > 0
                             ? 0
@@ -133,8 +138,12 @@ class RowCompleterTest {
                 }
             }
             String context = "seed=%d step=%d".formatted(seed, step);
-            checkView(loads.size(), reverts, context);
-            checkView(Math.max(startVersion, loads.size() - random.nextInt(6)), drawReverts(), context);
+            checkView(loads.size(), reverts, bucket, context);
+            checkView(
+                    Math.max(startVersion, loads.size() - random.nextInt(6)),
+                    drawReverts(),
+                    random.nextBoolean() ? startBucket : bucket,
+                    context);
         }
     }
 
@@ -195,7 +204,12 @@ class RowCompleterTest {
     }
 
     private KeyView createView(long version, List<TransactionId> viewReverts) {
-        return new KeyView(schema, List.copyOf(segments), version, TransactionSet.of(viewReverts), /* epoch= */ 0);
+        return createView(version, viewReverts, bucket);
+    }
+
+    private KeyView createView(long version, List<TransactionId> viewReverts, KeyBucket viewBucket) {
+        return new KeyView(
+                schema, List.copyOf(segments), version, TransactionSet.of(viewReverts), /* epoch= */ 0, viewBucket);
     }
 
     private void runPass() {
@@ -246,8 +260,9 @@ class RowCompleterTest {
     private void expireHistory() {
         startVersion = Math.max(startVersion, loads.size() - random.nextInt(4));
         startRevertCount = drawReverts().size();
-        KeyView startView = createView(startVersion, reverts.subList(0, startRevertCount));
-        KeyView currentView = createView(startVersion, reverts);
+        startBucket = random.nextBoolean() ? startBucket : bucket;
+        KeyView startView = createView(startVersion, reverts.subList(0, startRevertCount), startBucket);
+        KeyView currentView = createView(startVersion, reverts, startBucket);
         if (!new KeyRewrites.History(startView, currentView, 1).allowsErasure()) {
             return;
         }
@@ -261,11 +276,12 @@ class RowCompleterTest {
     }
 
     private KeySegment createErasure(VersionSet versions, VersionSet revertedVersions, long version) {
-        ByteBuffer bytes = ResolutionStamp.encodeErasure(schema, revertedVersions, /* minSnapshot= */ 1, version);
+        ByteBuffer bytes = ResolutionStamp.encodeErasure(
+                schema, revertedVersions, /* minSnapshot= */ 1, version, startBucket.count());
         return new KeySegment(new SegmentSelection(Segment.open(SegmentSource.of(bytes)), versions), memory);
     }
 
-    private void checkView(int version, List<TransactionId> viewReverts, String context) {
+    private void checkView(int version, List<TransactionId> viewReverts, KeyBucket viewBucket, String context) {
         Map<Object, Row> rows = new HashMap<>();
         for (int loadVersion = 1; loadVersion <= version; loadVersion++) {
             if (!viewReverts.contains(new TransactionId(loadVersion))) {
@@ -273,13 +289,15 @@ class RowCompleterTest {
             }
         }
         List<String> expected = rows.values().stream()
-                .filter(row -> !row.isDelete())
+                .filter(row -> !row.isDelete()
+                        && viewBucket.containsHash(BucketFunction.computeHash(
+                                List.of(DataType.BIGINT), row.values().subList(0, 1))))
                 .map(row -> row.values().toString())
                 .sorted()
                 .toList();
         assertEquals(
                 expected,
-                readRows(createView(version, viewReverts)),
+                readRows(createView(version, viewReverts, viewBucket)),
                 () -> "%s version=%d reverts=%s".formatted(context, version, viewReverts));
     }
 
