@@ -164,14 +164,13 @@ public final class NodeServer {
                 CompletableFuture.runAsync(DistributedQueryEngine::warmUp, threads),
                 CompletableFuture.runAsync(RequestPathWarmUp::initializeClasses, threads));
         threads.execute(NativeCodec::loadLibraries);
-        threads.execute(() -> {
-            VectorSupport.runWarmUp(() -> {
-                ready.join();
-                RowPathWarmUp.compileKernels();
-            });
-            // The remaining code is at most a few times slower without it, whereas uncompiled kernels allocate.
-            ThreadPriority.lowerOptimizingCompiler();
-        });
+        threads.execute(() -> VectorSupport.runWarmUp(() -> {
+            ready.join();
+            // Other code is at most a few times slower without that compiler, whereas uncompiled kernels allocate.
+            if (RowPathWarmUp.compileKernels()) {
+                ThreadPriority.lowerOptimizingCompiler();
+            }
+        }));
         return classes;
     }
 

@@ -93,10 +93,10 @@ public final class RowPathWarmUp {
 
     private RowPathWarmUp() {}
 
-    /// Blocks until the kernels are compiled, or until the timeout.
-    public static void compileKernels() {
+    /// Blocks until the kernels are compiled, or until the timeout, after which it returns false.
+    public static boolean compileKernels() {
         if (!VectorSupport.IS_ENABLED) {
-            return;
+            return true;
         }
         Stopwatch stopwatch = Stopwatch.createStarted();
         var warmUp = new RowPathWarmUp();
@@ -111,6 +111,7 @@ public final class RowPathWarmUp {
             compiled = warmUp.processBatch() < inputBytes;
         }
         LOG.info("Warmed up the row path in {}: compiled={}", stopwatch, compiled);
+        return compiled;
     }
 
     /// Returns the bytes that parsing and encoding allocated.
