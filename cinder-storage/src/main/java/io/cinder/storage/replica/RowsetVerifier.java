@@ -77,7 +77,8 @@ public final class RowsetVerifier {
     }
 
     private void reportFailure(String operation, Replica replica, Rowset rowset, CinderException failure) {
-        if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
+        // Stopping closes the files of running reads.
+        if (!isStopped && failure.getCode() != ErrorCode.CORRUPT_DATA) {
             segments.getDisk(rowset)
                     .getMonitor()
                     .reportFailure(operation + " tabletId=" + replica.getTabletId(), failure);
