@@ -4,6 +4,7 @@ import static io.cinder.storage.StorageCluster.ALL_NODES;
 import static io.cinder.storage.StorageCluster.TABLET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.replica.FetchVersions;
 import io.cinder.protocol.replica.ReadSegmentRange;
@@ -18,6 +19,7 @@ import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -121,6 +123,24 @@ class SealedPackTest {
 
         assertThat(cluster.getStatistics(0).deferredSegmentCount()).isLessThan(50);
         cluster.assertReadsAreExact(ALL_NODES);
+    }
+
+    @Test
+    void repeatsNoMergeWhoseCopyOutlastsItsClaim() {
+        loadPacks(ALL_NODES);
+        cluster.getService(0).startDeferredMerges();
+        IntStream.of(1, 2).forEach(index -> cluster.getNode(index).stallWorkers(EnumSet.of(WorkClass.COPY)));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+
+        IntStream.of(1, 2).forEach(index -> cluster.getService(index).startDeferredMerges());
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        IntStream.of(1, 2).forEach(index -> {
+            assertThat(cluster.getStatistics(index).totals().compactedRowCount()).isZero();
+            cluster.getNode(index).resumeWorkers();
+        });
+        cluster.waitUntilSettled();
+        assertPacksAreMerged();
     }
 
     @Test

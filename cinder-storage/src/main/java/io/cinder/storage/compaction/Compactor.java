@@ -359,8 +359,11 @@ public final class Compactor {
                                 merging,
                                 staggerLimit(config.activeSegmentCount(), replica),
                                 staggerLimit(config.largeSegmentCount(), replica))));
-        selections.add(MergeSelection.ofWholeRowsets(
-                candidate.deferred.selectInputs(rowsets, merging, nowNanos - rankDelayNanos)));
+        // A copy can outlast its claim on a busy disk. No load waits for a pass, so the pass waits for the copy.
+        if (candidate.deferred.isPassRunning() && !listener.isFetchingMerge(replica)) {
+            selections.add(MergeSelection.ofWholeRowsets(
+                    candidate.deferred.selectInputs(rowsets, merging, nowNanos - rankDelayNanos)));
+        }
         return selections.stream()
                 .filter(selection -> !selection.inputs().isEmpty()
                         && selection.getSizeBytes() < limitBytes

@@ -1,7 +1,11 @@
 package io.cinder.storage.repair;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.node.NodeContext;
@@ -42,7 +46,7 @@ public final class MergeExchange implements MergeListener {
     private final NodeContext context;
     private final int maxConcurrentCount;
     private final Queue<AnnounceMerge> announcements = EvictingQueue.create(MAX_QUEUED_COUNT);
-    private int runningCount;
+    private final Multiset<TabletId> fetchingTabletIds = HashMultiset.create();
 
     public MergeExchange(NodeContext context, ReplicaStore replicas, PeerClient peers, RepairConfig config) {
         this.context = context;
@@ -75,10 +79,16 @@ public final class MergeExchange implements MergeListener {
                         acceptsInlineBytes(replica) ? segmentBytes : null));
     }
 
+    @Override
+    public boolean isFetchingMerge(Replica replica) {
+        return fetchingTabletIds.contains(replica.getTabletId())
+                || Iterables.any(announcements, queued -> queued.tabletId().equals(replica.getTabletId()));
+    }
+
     /// Fetches and installs an announced merge, if that reduces the local replica's segment count.
     public void fetchMerge(AnnounceMerge announcement) {
         // A queued announcement holds no segment, which bounds the memory of the queue.
-        announcements.add(runningCount < maxConcurrentCount ? announcement : announcement.withoutSegmentBytes());
+        announcements.add(fetchingTabletIds.size() < maxConcurrentCount ? announcement : announcement.withoutSegmentBytes());
         dispatchFetches();
     }
 
@@ -96,13 +106,13 @@ public final class MergeExchange implements MergeListener {
     }
 
     private void dispatchFetches() {
-        while (runningCount < maxConcurrentCount && !announcements.isEmpty()) {
+        while (fetchingTabletIds.size() < maxConcurrentCount && !announcements.isEmpty()) {
             startFetch(announcements.remove());
         }
     }
 
-    private void finishFetch() {
-        runningCount--;
+    private void finishFetch(Replica replica) {
+        fetchingTabletIds.remove(replica.getTabletId());
         dispatchFetches();
     }
 
@@ -115,7 +125,7 @@ public final class MergeExchange implements MergeListener {
 
             return;
         }
-        runningCount++;
+        fetchingTabletIds.add(replica.getTabletId());
         Runnable purgeCheck = replicas.getPurgeFence().createGenerationCheck(replica.getTableId());
         CompletableFuture<Long> imported = requestRowsets(
                         acceptsInlineBytes(replica) ? announcement : announcement.withoutSegmentBytes())
@@ -129,8 +139,8 @@ public final class MergeExchange implements MergeListener {
                                 CopyControl.UNLIMITED,
                                 purgeCheck)
                         .importRowsets());
-        Futures.addCallback(imported, context.environment().scheduler(), _ -> finishFetch(), failure -> {
-            finishFetch();
+        Futures.addCallback(imported, context.environment().scheduler(), _ -> finishFetch(replica), failure -> {
+            finishFetch(replica);
             LOG.debug("Cannot fetch a merge of tabletId={}: {}", replica.getTabletId(), failure.getMessage());
         });
     }
