@@ -136,7 +136,8 @@ class SealedPackTest {
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
         IntStream.of(1, 2).forEach(index -> {
-            assertThat(cluster.getStatistics(index).totals().compactedRowCount()).isZero();
+            assertThat(cluster.getStatistics(index).totals().compactedRowCount())
+                    .isZero();
             cluster.getNode(index).resumeWorkers();
         });
         cluster.waitUntilSettled();

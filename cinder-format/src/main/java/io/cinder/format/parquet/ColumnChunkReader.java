@@ -171,13 +171,19 @@ final class ColumnChunkReader implements FieldReader {
         if (length > column.type().precision()) {
             return false;
         }
+        int code = end <= buffer.length - InputChunk.PADDING_BYTES
+                ? interner.internString(buffer, start, length)
+                : interner.internString(copyWithPadding(buffer, start, length), 0, length);
+        vector.getCodes()[row] = code;
+        return code != StringInterner.INVALID_UTF8;
+    }
+
+    private byte[] copyWithPadding(byte[] buffer, int start, int length) {
         byte[] padded = Bytes.ensureCapacity(
                 paddedText, length + InputChunk.PADDING_BYTES, Math.min(length, MAX_REUSED_TEXT_BYTES));
         paddedText = length <= MAX_REUSED_TEXT_BYTES ? padded : paddedText;
         System.arraycopy(buffer, start, padded, 0, length);
-        int code = interner.internString(padded, 0, length);
-        vector.getCodes()[row] = code;
-        return code != StringInterner.INVALID_UTF8;
+        return padded;
     }
 
     private void castValue(int index, ColumnVector vector, int row, RejectionHandler handler) {

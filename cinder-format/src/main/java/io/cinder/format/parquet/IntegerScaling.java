@@ -58,11 +58,22 @@ record IntegerScaling(long minSource, long maxSource, long step, long multiplier
 
     /// Scales a range in place. Returns false, and leaves it undefined, unless all its values are accepted.
     boolean scaleValues(long[] values, int from, int to) {
+        long min = Long.MAX_VALUE;
+        long max = Long.MIN_VALUE;
         for (int index = from; index < to; index++) {
-            if (!acceptsValue(values[index])) {
-                return false;
+            min = Math.min(min, values[index]);
+            max = Math.max(max, values[index]);
+        }
+        if (min < minSource || max > maxSource) {
+            return false;
+        }
+        if (step != 1 || multiplier != 1 || divisor != 1) {
+            for (int index = from; index < to; index++) {
+                if (!acceptsValue(values[index])) {
+                    return false;
+                }
+                values[index] = scaleValue(values[index]);
             }
-            values[index] = scaleValue(values[index]);
         }
         return true;
     }

@@ -88,7 +88,8 @@ public final class MergeExchange implements MergeListener {
     /// Fetches and installs an announced merge, if that reduces the local replica's segment count.
     public void fetchMerge(AnnounceMerge announcement) {
         // A queued announcement holds no segment, which bounds the memory of the queue.
-        announcements.add(fetchingTabletIds.size() < maxConcurrentCount ? announcement : announcement.withoutSegmentBytes());
+        announcements.add(
+                fetchingTabletIds.size() < maxConcurrentCount ? announcement : announcement.withoutSegmentBytes());
         dispatchFetches();
     }
 
