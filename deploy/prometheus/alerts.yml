@@ -119,6 +119,17 @@ groups:
           summary: "The recycle bin lost data before the end of its retention, to make room for loads."
           runbook: docs/runbook.md#a-disk-is-full
 
+      - alert: CinderObjectStoreFailing
+        expr: >-
+          sum(increase(cinder_remote_tasks_total{outcome="failed"}[5m])) > 0
+          or sum(increase(cinder_remote_reads_total{outcome="failed"}[5m])) > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Old rows cannot be moved to an object store, or read from it."
+          runbook: docs/runbook.md#an-object-store-fails
+
       - alert: CinderDiskFailing
         expr: >-
           increase(cinder_storage_disk_failures_total[15m]) > 0

@@ -41,6 +41,7 @@ import io.cinder.coordinator.rewrite.RewriteCommands;
 import io.cinder.coordinator.routine.RoutineLoadJobs;
 import io.cinder.coordinator.split.SplitCommands;
 import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.coordinator.tiering.TieringCommands;
 import io.cinder.coordinator.transaction.DeferredBeginCommands;
 import io.cinder.coordinator.transaction.LayoutCondition;
 import io.cinder.coordinator.transaction.OpenTransactions;
@@ -94,6 +95,7 @@ record ClusterState(
         RowRemovals removals,
         RewriteCommands rewrites,
         SplitCommands splits,
+        TieringCommands tiering,
         ViewGenerations viewGenerations) {
 
     static ClusterState loadState(KeyValueStore keyValueStore, CoordinatorConfig config) {
@@ -191,6 +193,7 @@ record ClusterState(
         rewrites.registerHandlers(handlers);
         var splits = new SplitCommands(store, nodes, tablets, allocator, transactions, fileLoads, feed);
         splits.registerHandlers(handlers, committer);
+        var tiering = new TieringCommands(store, handlers, catalog, tablets, nodes, removals, feed);
         new RemovalCommands(store, catalog, labels, transactions, history, recycleBin, removals, keyHistory)
                 .registerHandlers(handlers, committer);
         new PurgeCommands(
@@ -247,6 +250,7 @@ record ClusterState(
                 removals,
                 rewrites,
                 splits,
+                tiering,
                 viewGenerations);
     }
 }

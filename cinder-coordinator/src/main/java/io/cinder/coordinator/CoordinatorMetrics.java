@@ -58,6 +58,14 @@ final class CoordinatorMetrics {
                 "early_expiry_time_seconds",
                 "The Unix time at which the recycle bin last lost an entry before its retention ended, or 0",
                 state -> state.recycleBinCommands().getEarlyExpiryEpochMillis() / 1000);
+        addStateGauge(
+                "remote_bytes",
+                "Size of the files in object stores",
+                state -> state.tiering().getFiles().getSizeBytes());
+        addStateGauge(
+                "unused_remote_files",
+                "Files in object stores that are being written or await their deletion",
+                state -> state.tiering().getFiles().countUnusedFiles());
         addStateGauge("replicas", "Assigned replicas", state -> state.tablets().getReplicaCount());
         addStateGauge(
                 "running_splits",

@@ -34,6 +34,8 @@ import io.cinder.coordinator.rewrite.RewritePlanner;
 import io.cinder.coordinator.routine.TaskAssigner;
 import io.cinder.coordinator.split.SplitPlanner;
 import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.coordinator.tiering.RemoteCleaner;
+import io.cinder.coordinator.tiering.TieringPlanner;
 import io.cinder.coordinator.transaction.OpenTransactionReporter;
 import io.cinder.coordinator.transaction.PushRequestService;
 import io.cinder.coordinator.transaction.ReservationService;
@@ -144,6 +146,7 @@ final class LeaderTerm {
         state.tablets().addHolderListener(usage);
         var moves = new MovePlan(state.nodes(), usage, config.maxIncomingReplicasPerNode());
 
+        var remoteMoves = new TieringPlanner(context, state.tiering(), usage);
         List<LeaderTask> tasks = List.of(
                 new LogTimeRecorder(state.processor().getStore()),
                 new LivenessMonitor(state.nodes(), heartbeats, config.nodeTimeout(), batcher.getLogTimeMillis()),
@@ -187,6 +190,8 @@ final class LeaderTerm {
                 new RewritePlanner(
                         context, config, state.rewrites(), state.catalog(), state.nodes(), heartbeats, usage),
                 new DiscardPlanner(context, log, state.rewrites(), config.tabletRemovalDelay()),
+                remoteMoves,
+                new RemoteCleaner(context, log, state.tiering(), remoteMoves, config.tabletRemovalDelay()),
                 new MoveSupervisor(
                         state.nodes(),
                         state.tablets(),

@@ -67,6 +67,7 @@ import io.cinder.server.sql.SqlRoutes;
 import io.cinder.server.sql.StatementService;
 import io.cinder.server.sql.UserExecutor;
 import io.cinder.server.sql.ViewExecutor;
+import io.cinder.server.tiering.StorageExecutor;
 import io.cinder.server.view.MaterializedViewExecutor;
 import io.cinder.sql.statement.BackupStatement;
 import io.cinder.sql.statement.CoordinatorStatement;
@@ -85,6 +86,7 @@ import io.cinder.sql.statement.RoutineLoadParser;
 import io.cinder.sql.statement.SessionParser;
 import io.cinder.sql.statement.ShowParser;
 import io.cinder.sql.statement.ShowTransactionStatement;
+import io.cinder.sql.statement.StorageStatement;
 import io.cinder.sql.statement.UserParser;
 import io.cinder.sql.statement.ViewStatement;
 import io.cinder.storage.NodeRegistration;
@@ -127,7 +129,10 @@ public final class NodeServer {
         FileSource.Factory plaintextSources = FileSource.createFactory(options.importDirectory);
         fileSources = properties -> plaintextSources.openSource(cipher.decryptValues(properties));
         var config = NodeConfig.forMachine(
-                process.environment, Runtime.getRuntime().availableProcessors(), options.getRepairConfig());
+                process.environment,
+                Runtime.getRuntime().availableProcessors(),
+                options.getRepairConfig(),
+                options.getRemoteCacheBytes());
         node = process.callOnEventLoop(() -> registerNode(process, options));
         List<StorageDevice> devices = StorageDirectories.openDevices(options, process.environment);
         NodeServices services = process.callOnEventLoop(() -> NodeServices.start(
@@ -148,6 +153,8 @@ public final class NodeServer {
 
     /// Blocks until a signal has stopped the process. Running HTTP requests first get time to finish.
     public static void run(NodeOptions options) throws IOException {
+        // The JDK keeps five idle connections by default, so most parallel reads of an object store would open one.
+        System.setProperty("http.maxConnections", "64");
         var ready = new CompletableFuture<Void>();
         CompletableFuture<?> warmUp = options.warmUp ? startWarmUp(ready) : CompletableFuture.allOf();
         ServerProcess.run(options, QUERY_CLASSES, process -> {
@@ -260,6 +267,7 @@ public final class NodeServer {
                 CorrectionStatement::parseStatement,
                 new CorrectionExecutor(queries, pushes, new KeyChanger(queries, inserts, pushes), node));
         statements.registerFamily(BackupStatement::parseStatement, new BackupExecutor(fileSources, cipher));
+        statements.registerFamily(StorageStatement::parseStatement, new StorageExecutor(fileSources, cipher));
         var history = new LoadHistory(node, process.authenticator);
         statements.registerFamily(ShowTransactionStatement::parseStatement, history);
         engine.registerSystemTable(history.createSystemTable());

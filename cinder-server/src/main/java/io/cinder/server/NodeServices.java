@@ -11,6 +11,8 @@ import io.cinder.load.push.PushService;
 import io.cinder.load.rewrite.RewriteService;
 import io.cinder.load.routine.EventLog;
 import io.cinder.load.routine.RoutineLoadService;
+import io.cinder.load.tiering.ObjectStores;
+import io.cinder.load.tiering.RemoteTaskService;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.node.NodeProber;
 import io.cinder.query.engine.DistributedQueryEngine;
@@ -20,6 +22,8 @@ import io.cinder.server.view.ViewDeltaScanner;
 import io.cinder.server.view.ViewFlushRunner;
 import io.cinder.server.view.ViewRepairRunner;
 import io.cinder.storage.StorageService;
+import io.cinder.storage.remote.TieredReader;
+import io.cinder.storage.replica.ReplicaReader;
 import io.cinder.storage.store.StorageDevice;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -28,8 +32,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /// The running services of a node, below its client protocols. Servers and the simulation both start them here.
+///
+/// @param tablets reads replicas and remote files
 public record NodeServices(
-        NodeContext context, StorageService storage, Loader loader, PushService pushes, DistributedQueryEngine engine) {
+        NodeContext context,
+        StorageService storage,
+        Loader loader,
+        PushService pushes,
+        DistributedQueryEngine engine,
+        ReplicaReader tablets) {
     /// Runs on the event loop, and completes once storage has recovered.
     ///
     /// @param onTermination gets the reason why the node cannot continue, which may precede the result
@@ -45,8 +56,10 @@ public record NodeServices(
         var storage = new StorageService(context, devices, config.storage(), registry);
         var loader = new Loader(context, config.load(), registry);
         var pushes = new PushService(loader, registry);
-        var engine =
-                new DistributedQueryEngine(context, queryLoop, storage.getReplicaReader(), config.query(), registry);
+        var stores = new ObjectStores(context, fileSources, registry);
+        var tablets =
+                new TieredReader(context, storage.getReplicaReader(), stores, config.remoteCacheBytes(), registry);
+        var engine = new DistributedQueryEngine(context, queryLoop, tablets, config.query(), registry);
         storage.servePurges(engine.getRemovedRowFinder(), engine.getResultFileTracker());
         CompletableFuture<CinderException> termination = storage.getTermination()
                 .applyToEither(context.coordinator().getPositionTracker().getRefusal(), cause -> cause);
@@ -59,10 +72,14 @@ public record NodeServices(
             new ViewFlushRunner(loader, storage.getReplicaReader(), engine.getBackgroundScanner(), registry)
                     .registerHandlers();
             new RewriteService(loader, storage.getReplicaReader(), registry).registerHandlers();
+            new RemoteTaskService(
+                            new RemoteTaskService.Context(context, stores, tablets, engine.getRemovedRowFinder()),
+                            registry)
+                    .registerHandlers();
             var backups = new BackupTasks(
                     context,
                     fileSources,
-                    storage.getReplicaReader(),
+                    tablets,
                     engine.getRemovedRowFinder(),
                     loader.transactions(),
                     new VerifiedFiles());
@@ -71,7 +88,7 @@ public record NodeServices(
             RoutineLoadService routineLoads =
                     new RoutineLoadService(loader, eventLogs, config.routineLoads(), registry).start();
             storage.addHeartbeatListener(routineLoads::recordHeartbeat);
-            return new NodeServices(context, storage, loader, pushes, engine);
+            return new NodeServices(context, storage, loader, pushes, engine, tablets);
         });
     }
 

@@ -27,7 +27,9 @@ import org.slf4j.LoggerFactory;
 /// - Once it resumes, and without reads, all gaps close and all moves end; no pending data, open transaction or
 ///   binding record remains; and all coordinators store the same bytes. Every replica then returns all confirmed rows,
 ///   and every materialized view covers its table.
-/// - Once the database is dropped, every node releases all of its segments, and all memory outside its caches.
+///   All rows of tables with a storage policy are remote by then.
+/// - Once the database is dropped, every node releases all of its segments, and all memory outside its caches. The
+///   object store then has only the files of earlier cluster epochs.
 public final class ClusterScenario {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterScenario.class);
     private static final Duration FAULT_PHASE_DURATION = Duration.ofSeconds(20);
@@ -47,6 +49,7 @@ public final class ClusterScenario {
     /// @param traceHash covers the order and time of all events, and the contents of all messages
     /// @param invalidRecordCount the records that a routine load had to skip
     /// @param rewriteCount the rewrites that nodes have committed since their last start
+    /// @param remoteFileCount likewise, the files that they have written to an object store
     public record Summary(
             long traceHash,
             Duration virtualTime,
@@ -54,13 +57,15 @@ public final class ClusterScenario {
             int labelCount,
             int answeredReadCount,
             long invalidRecordCount,
-            long rewriteCount) {}
+            long rewriteCount,
+            long remoteFileCount) {}
 
     private final Simulation simulation;
     private final SimulatedCluster cluster;
     private final Workload workload;
     private final FaultSchedule faults;
     private int splitBucketCount;
+    private final boolean usesTiering;
 
     ClusterScenario(Simulation simulation) {
         this(simulation, /* favorsRewrites= */ false);
@@ -68,12 +73,28 @@ public final class ClusterScenario {
 
     /// @param favorsRewrites see [Workload]
     ClusterScenario(Simulation simulation, boolean favorsRewrites) {
-        this.simulation = simulation;
-        this.cluster = Workload.KEY_CHANGE_SEEDS.contains(simulation.getSeed())
-                ? SimulatedCluster.withSplits(simulation)
-                : favorsRewrites || simulation.getSeed() % REWRITE_SEED_PERIOD < REWRITE_SEED_PERIOD / 2
-                        ? SimulatedCluster.withRewrites(simulation)
-                        : new SimulatedCluster(simulation);
+        this(
+                Workload.KEY_CHANGE_SEEDS.contains(simulation.getSeed())
+                        ? SimulatedCluster.withSplits(simulation)
+                        : favorsRewrites || simulation.getSeed() % REWRITE_SEED_PERIOD < REWRITE_SEED_PERIOD / 2
+                                ? SimulatedCluster.withRewrites(simulation)
+                                : new SimulatedCluster(simulation),
+                favorsRewrites,
+                /* usesTiering= */ false);
+    }
+
+    /// Returns the scenario in which all tables without a key move their rows to an object store with faults.
+    static ClusterScenario withTiering(Simulation simulation) {
+        return new ClusterScenario(
+                SimulatedCluster.forTiering(simulation),
+                /* favorsRewrites= */ simulation.getSeed() % 7 > 1,
+                /* usesTiering= */ true);
+    }
+
+    private ClusterScenario(SimulatedCluster cluster, boolean favorsRewrites, boolean usesTiering) {
+        this.simulation = cluster.getSimulation();
+        this.cluster = cluster;
+        this.usesTiering = usesTiering;
         this.workload = new Workload(cluster, favorsRewrites);
         this.faults = new FaultSchedule(cluster);
     }
@@ -85,6 +106,9 @@ public final class ClusterScenario {
 
     Summary runPhases() {
         cluster.start();
+        if (usesTiering) {
+            workload.createStoragePolicy();
+        }
         workload.createTables();
         runRound(FAULT_PHASE_DURATION);
         if (simulation.getSeed() % SEEDS_PER_RECOVERY == 0) {
@@ -94,6 +118,7 @@ public final class ClusterScenario {
         splitBucketCount = workload.countSplitBuckets();
         workload.dropDatabase();
         waitUntilResolved(Promise.BOUNDED, new ConvergenceCheck(cluster)::findRemainingData);
+        waitUntilResolved(Promise.BOUNDED, workload::findRemainingObject);
         return new Summary(
                 simulation.getTraceHash(),
                 Duration.ofNanos(simulation.getNanoTime()),
@@ -103,6 +128,9 @@ public final class ClusterScenario {
                 workload.countInvalidRecords(),
                 cluster.getNodes().stream()
                         .mapToLong(node -> node.readCounter("cinder_rewrite_tasks", "outcome", "committed"))
+                        .sum(),
+                cluster.getNodes().stream()
+                        .mapToLong(node -> node.readCounter("cinder_remote_tasks", "outcome", "written"))
                         .sum());
     }
 
@@ -147,6 +175,7 @@ public final class ClusterScenario {
 
     private void checkConvergence() {
         var check = new ConvergenceCheck(cluster);
+        waitUntilResolved(Promise.BOUNDED, workload::findUnmovedRows);
         // No read runs before this, so background repair alone must close every gap.
         waitUntilResolved(
                 Promise.BOUNDED, () -> faults.getMemberChanges().restoreMember().or(check::findOutstandingWork));

@@ -53,7 +53,8 @@ final class OverloadScenario {
                 CONTROL_BATCH_COUNT + BURST_BATCH_COUNT,
                 /* answeredReadCount= */ 0,
                 /* invalidRecordCount= */ 0,
-                /* rewriteCount= */ 0);
+                /* rewriteCount= */ 0,
+                0);
     }
 
     /// Returns the rows that the control confirms per window.

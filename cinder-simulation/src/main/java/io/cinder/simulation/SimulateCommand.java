@@ -46,6 +46,11 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--rewrites", description = "Rewrite by bucket in every seed, with shared tablets and corrections.")
     private boolean favorsRewrites;
 
+    @Option(
+            names = "--tiering",
+            description = "Move the rows of all tables without a key to an object store with faults.")
+    private boolean usesTiering;
+
     @Option(names = "--debug", description = "Include DEBUG messages in a replay.")
     private boolean debug;
 
@@ -58,6 +63,7 @@ public final class SimulateCommand implements Callable<Integer> {
     private final LongAdder labelCount = new LongAdder();
     private final LongAdder readCount = new LongAdder();
     private final LongAdder rewriteCount = new LongAdder();
+    private final LongAdder remoteFileCount = new LongAdder();
 
     private SimulateCommand() {}
 
@@ -115,6 +121,7 @@ public final class SimulateCommand implements Callable<Integer> {
             labelCount.add(summary.labelCount());
             readCount.add(summary.answeredReadCount());
             rewriteCount.add(summary.rewriteCount());
+            remoteFileCount.add(summary.remoteFileCount());
         } catch (RuntimeException | Error failure) {
             failedCount.increment();
             System.out.printf("FAILED bin/simulate --replay %d%s: %s%n", seed, overload ? " --overload" : "", failure);
@@ -127,19 +134,23 @@ public final class SimulateCommand implements Callable<Integer> {
     private ClusterScenario.Summary runScenario(Simulation simulation) {
         return overload
                 ? new OverloadScenario(simulation).runPhases()
-                : new ClusterScenario(simulation, favorsRewrites).runPhases();
+                : (usesTiering
+                                ? ClusterScenario.withTiering(simulation)
+                                : new ClusterScenario(simulation, favorsRewrites))
+                        .runPhases();
     }
 
     private void printTotals() {
         Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
         System.out.printf(
-                "seeds=%d failed=%d faults=%d labels=%d checkedReads=%d rewrites=%d cpuMillisPerSeed=%d%n",
+                "seeds=%d failed=%d faults=%d labels=%d checkedReads=%d rewrites=%d remoteFiles=%d cpuMillisPerSeed=%d%n",
                 finishedCount.get(),
                 failedCount.sum(),
                 faultCount.sum(),
                 labelCount.sum(),
                 readCount.sum(),
                 rewriteCount.sum(),
+                remoteFileCount.sum(),
                 cpuTime.toMillis() / finishedCount.get());
     }
 }

@@ -37,6 +37,17 @@ class ClusterScenarioTest {
     }
 
     @Test
+    void keepsPromisesWhileRowsMoveToObjectStore() {
+        long fileCount = LongStream.rangeClosed(1, 10)
+                .map(seed -> ClusterScenario.withTiering(new Simulation(seed))
+                        .runPhases()
+                        .remoteFileCount())
+                .sum();
+
+        assertThat(fileCount).isGreaterThan(100);
+    }
+
+    @Test
     void replaysWholeClusterIdenticallyFromSeed() {
         List<ClusterScenario.Summary> summaries = runFirstSeeds();
         assertThat(runFirstSeeds()).isEqualTo(summaries);

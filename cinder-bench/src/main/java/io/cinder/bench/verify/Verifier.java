@@ -21,8 +21,16 @@ import org.jspecify.annotations.Nullable;
 /// Runs the workloads and the faults on a new cluster, and records their history.
 ///
 /// @param kafkaBrokers null to run no routine load
+/// @param storagePolicy null to keep all rows local
 public record Verifier(
-        VerifiedCluster cluster, long seed, @Nullable String kafkaBrokers, PrintWriter progressOutput) {
+        VerifiedCluster cluster,
+        long seed,
+        @Nullable String kafkaBrokers,
+        @Nullable String storagePolicy,
+        PrintWriter progressOutput) {
+    public Verifier(VerifiedCluster cluster, long seed, @Nullable String kafkaBrokers, PrintWriter progressOutput) {
+        this(cluster, seed, kafkaBrokers, null, progressOutput);
+    }
     /// Returns the `System.nanoTime` from which the times in the history count.
     ///
     /// @param afterFaults runs once the faults and clients have ended, before the final reads
@@ -63,6 +71,13 @@ public record Verifier(
             client.executeQuery(
                     VerifyBatch.DATABASE,
                     VerifyBatch.formatCreateTable(VerifyBatch.BUCKETED_TABLE, nodeCount) + bucketedTableProperties);
+            if (storagePolicy != null) {
+                // An unknown policy fails here, and not silently in the workload.
+                client.executeStatement(
+                        VerifyBatch.DATABASE,
+                        "ALTER TABLE %s SET ('storage_policy' = '%s')"
+                                .formatted(VerifyBatch.SHARED_TABLE, storagePolicy));
+            }
         }
     }
 
@@ -103,6 +118,9 @@ public record Verifier(
             if (kafkaBrokers != null) {
                 // Its statement must connect within 10 s, so it runs before the other clients load the cold JVMs.
                 workloads.addFirst(new KafkaWorkload(context, kafkaBrokers));
+            }
+            if (storagePolicy != null) {
+                workloads.add(new TieringWorkload(context, storagePolicy));
             }
             runUnderFaults(context, workloads, scenario);
             afterFaults.run();

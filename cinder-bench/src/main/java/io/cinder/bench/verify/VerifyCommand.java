@@ -74,6 +74,14 @@ public final class VerifyCommand extends BaseCommand {
     @Nullable
     String kafkaBrokers;
 
+    @Option(
+            names = "--storage-policy",
+            paramLabel = "NAME",
+            description =
+                    "With --dir or --url: give the tables this policy, which should have a cooldown_ttl of seconds.")
+    @Nullable
+    String storagePolicy;
+
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
@@ -92,6 +100,7 @@ public final class VerifyCommand extends BaseCommand {
                 Math.min(clusterOptions.nodeCount, clusterOptions.coordinatorCount) >= ReadWorkload.REPLICA_COUNT,
                 "--nodes and --coordinators must be at least %s to tolerate a fault",
                 ReadWorkload.REPLICA_COUNT);
+        checkUsage(storagePolicy == null, "--storage-policy needs --dir or --url");
         // A run then has rewrites into several buckets, whose sources are deleted before it ends.
         Map.of("rewrite-delay-seconds", "1", "removal-delay-seconds", "30", "target-tablet-bytes", "1000000")
                 .forEach(clusterOptions.coordinatorSettings::putIfAbsent);
@@ -108,7 +117,7 @@ public final class VerifyCommand extends BaseCommand {
             throw new UsageException("--dir and --url need --history");
         }
         var cluster = new VerifiedCluster(connection.createClientConfig(), connection.openLocalCluster());
-        new Verifier(cluster, seed, kafkaBrokers, getOutput())
+        new Verifier(cluster, seed, kafkaBrokers, storagePolicy, getOutput())
                 .recordHistory(historyPath, faultKinds, duration, () -> {});
         return checkHistory(historyPath);
     }

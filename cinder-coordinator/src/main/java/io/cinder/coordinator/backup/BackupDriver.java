@@ -3,6 +3,7 @@ package io.cinder.coordinator.backup;
 import com.google.common.collect.Lists;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.fileload.SchedulerContext;
 import io.cinder.coordinator.node.NodeRecord;
@@ -89,7 +90,8 @@ final class BackupDriver extends CopyDriver {
 
     private Optional<Assignment> assignTablet(int taskIndex) {
         BackupJob.TabletTask source = job.getTabletTasks().get(taskIndex);
-        if (tablets.findTablet(source.tablet().id()).isEmpty()) {
+        Optional<TabletState> tablet = tablets.findTablet(source.tablet().id());
+        if (tablet.isEmpty()) {
             abortJob("A dropped partition of table '%s' was erased during the backup"
                     .formatted(source.table().definition().name()));
             return Optional.empty();
@@ -104,10 +106,10 @@ final class BackupDriver extends CopyDriver {
                         source.tablet().id()),
                 source.tablet().rewrittenVersion(),
                 source.table().definition().schema().isKeyTable()
-                        ? tablets.findTablet(source.tablet().id())
-                                .orElseThrow()
-                                .getBucketAt(plan.position().logIndex())
-                        : null);
+                        ? tablet.get().getBucketAt(plan.position().logIndex())
+                        : null,
+                tablet.get().getRemoteRanges(),
+                tablet.get().getPartition().getTable().getPurgeIndex());
         return chooseNode(taskIndex).map(node -> new Assignment(node, task));
     }
 

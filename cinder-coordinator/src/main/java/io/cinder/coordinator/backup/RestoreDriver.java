@@ -1,10 +1,16 @@
 package io.cinder.coordinator.backup;
 
+import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.fileload.SchedulerContext;
 import io.cinder.protocol.backup.BackupTask;
+import io.cinder.protocol.backup.SnapshotManifest;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.membership.Feature;
+import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.rpc.Empty;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -44,12 +50,26 @@ final class RestoreDriver extends CopyDriver {
         BackupJob.TabletTask source = job.getTabletTasks().get(taskIndex);
         TableState table = context.catalog().getTable(source.tableId());
         return table.findPartition(source.partitionKey())
-                .map(partition -> new BackupTask.RestoreTablet(
-                        definition.spec(),
-                        table.getDescriptor(),
-                        partition.toDescriptor(),
-                        source.tablet(),
-                        partition.getTablets().get(source.tablet().index()).getVersion() > 0));
+                .map(partition -> createTabletTask(partition, source.tablet()));
+    }
+
+    /// The placement of a whole partition in each of its tasks would make their total size quadratic.
+    private BackupTask createTabletTask(PartitionState partition, SnapshotManifest.Tablet source) {
+        TabletState tablet = partition.getTablets().get(source.index());
+        boolean sendsOneTablet = Feature.BOUNDED_COMMANDS.isEnabled(
+                context.catalog().getCatalog().featureLevel());
+        return new BackupTask.RestoreTablet(
+                definition.spec(),
+                partition.getTable().getDescriptor(),
+                sendsOneTablet
+                        ? new PartitionDescriptor(
+                                partition.getId(),
+                                partition.getKey(),
+                                List.of(tablet.getPlacement().toDescriptor()),
+                                partition.getBucketCount())
+                        : partition.toDescriptor(),
+                sendsOneTablet ? source.withIndex(0) : source,
+                tablet.getVersion() > 0);
     }
 
     private boolean hasAllPartitions() {

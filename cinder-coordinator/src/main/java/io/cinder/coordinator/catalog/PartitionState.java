@@ -1,5 +1,6 @@
 package io.cinder.coordinator.catalog;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.cinder.coordinator.placement.TabletPlacement;
@@ -8,6 +9,7 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.ReadSnapshot;
+import io.cinder.protocol.metadata.RemoteRange;
 import io.cinder.protocol.metadata.Stripes;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.metadata.ViewCoverage;
@@ -105,6 +107,9 @@ public final class PartitionState {
     private TabletPlacement[] placements = {};
 
     private long[] tabletVersions = {};
+
+    /// By tablet, up to the last one that has had a range.
+    private final List<List<RemoteRange>> remoteRanges = new ArrayList<>(0);
     private final ChangeIndexes versionChanges = new ChangeIndexes();
     private final ChangeIndexes placementChanges = new ChangeIndexes();
 
@@ -256,7 +261,7 @@ public final class PartitionState {
         return new PartitionDescriptor(
                 getId(),
                 getKey(),
-                describeTablets(placements.clone()),
+                describeTablets(placements.clone(), List.copyOf(remoteRanges)),
                 getBucketCount(),
                 viewCoverage,
                 bucketSets.stream().map(BucketSetState::toDescriptor).toList());
@@ -299,14 +304,43 @@ public final class PartitionState {
                         .mapToLong(index -> tabletVersions[index])
                         .toArray(),
                 placementIndexes,
-                describeTablets(Arrays.stream(placementIndexes)
-                        .mapToObj(index -> placements[index])
-                        .toArray(TabletPlacement[]::new))));
+                describeTablets(
+                        Arrays.stream(placementIndexes)
+                                .mapToObj(index -> placements[index])
+                                .toArray(TabletPlacement[]::new),
+                        Arrays.stream(placementIndexes)
+                                .mapToObj(this::getRemoteRanges)
+                                .toList())));
     }
 
     /// Makes copies from before `logIndex` get the whole partition.
     void restartDeltas(long logIndex) {
         deltaStartIndex = logIndex;
+    }
+
+    /// Returns whether the load tablets hold all rows of their versions.
+    public boolean isStoredAsLoaded() {
+        return bucketSets.isEmpty() && remoteRanges.isEmpty();
+    }
+
+    /// Returns whether any of [#listAllTablets] has a [RemoteRange].
+    public boolean hasRemoteRanges() {
+        return streamWithBucketSets().anyMatch(partition -> !partition.remoteRanges.isEmpty());
+    }
+
+    List<RemoteRange> getRemoteRanges(int tabletIndex) {
+        return getRemoteRanges(remoteRanges, tabletIndex);
+    }
+
+    void setRemoteRanges(int tabletIndex, List<RemoteRange> ranges) {
+        while (remoteRanges.size() <= tabletIndex) {
+            remoteRanges.add(List.of());
+        }
+        remoteRanges.set(tabletIndex, List.copyOf(ranges));
+    }
+
+    void recordDescriptorChange(int tabletIndex, long logIndex) {
+        placementChanges.recordChange(tabletIndex, logIndex);
     }
 
     TabletPlacement getPlacement(int tabletIndex) {
@@ -405,7 +439,18 @@ public final class PartitionState {
         holderHistogram[holderCount] += change;
     }
 
-    private static List<TabletDescriptor> describeTablets(TabletPlacement[] copiedPlacements) {
-        return Lists.transform(Arrays.asList(copiedPlacements), TabletPlacement::toDescriptor);
+    private static List<RemoteRange> getRemoteRanges(List<List<RemoteRange>> rangesByTablet, int index) {
+        return index < rangesByTablet.size() ? rangesByTablet.get(index) : List.of();
+    }
+
+    private static List<TabletDescriptor> describeTablets(
+            TabletPlacement[] copiedPlacements, List<List<RemoteRange>> copiedRanges) {
+        return copiedRanges.isEmpty()
+                ? Lists.transform(Arrays.asList(copiedPlacements), TabletPlacement::toDescriptor)
+                : Lists.transform(
+                        ContiguousSet.closedOpen(0, copiedPlacements.length).asList(),
+                        index -> copiedPlacements[index]
+                                .toDescriptor()
+                                .withRemoteRanges(getRemoteRanges(copiedRanges, index)));
     }
 }

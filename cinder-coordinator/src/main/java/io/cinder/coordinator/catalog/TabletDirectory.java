@@ -20,6 +20,7 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.metadata.RemoteRange;
 import io.cinder.protocol.metadata.RewrittenRange;
 import io.cinder.protocol.metadata.TableDefinition;
 import java.util.ArrayList;
@@ -202,6 +203,18 @@ public final class TabletDirectory {
     /// Records that the load tablets discard the first `rangeCount` ranges of `set`. The caller tells their holders.
     public void discardRanges(BucketSetState set, int rangeCount) {
         updateBucketSet(set, new BucketSetState.Stored(set.getStored().ownerTabletId(), set.getRanges(), rangeCount));
+    }
+
+    /// Makes readers take the versions of `ranges` from an object store. The caller stores them.
+    public void setRemoteRanges(TabletState tablet, List<RemoteRange> ranges) {
+        loadRemoteRanges(tablet, ranges);
+        tablet.getPartition().recordDescriptorChange(tablet.getIndex(), store.getLogIndex());
+        recordLayoutChange(tablet.getPartition());
+    }
+
+    /// Like [#setRemoteRanges], while the state is loaded.
+    public void loadRemoteRanges(TabletState tablet, List<RemoteRange> ranges) {
+        tablet.getPartition().setRemoteRanges(tablet.getIndex(), ranges);
     }
 
     public Collection<BucketSetState> getSetsWithUndiscardedRanges() {

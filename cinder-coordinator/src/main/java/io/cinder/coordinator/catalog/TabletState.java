@@ -5,9 +5,11 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.id.ReplicaId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.KeyBucket;
+import io.cinder.protocol.metadata.RemoteRange;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.publish.ReplicaAssignment;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 
 /// One tablet in memory. Only this package changes it, on the event loop.
@@ -100,7 +102,17 @@ public final class TabletState {
         return rewrittenVersion;
     }
 
-    /// Returns the last of those whose rows the replicas no longer keep, or 0.
+    /// Returns an immutable list of the versions whose rows are in an object store.
+    public List<RemoteRange> getRemoteRanges() {
+        return partition.getRemoteRanges(index);
+    }
+
+    /// Returns the last version that is rewritten or remote, or 0. Only the replicas have the later ones.
+    public long getLastMovedVersion() {
+        return Math.max(rewrittenVersion, RemoteRange.getLastVersion(getRemoteRanges()));
+    }
+
+    /// Returns the last rewritten or remote version whose rows the replicas no longer keep, or 0.
     public long getDiscardedVersion() {
         return discardedVersion;
     }
@@ -109,7 +121,8 @@ public final class TabletState {
         rewrittenVersion = Math.max(rewrittenVersion, version);
     }
 
-    void raiseDiscardedVersion(long version) {
+    /// The caller stores the version, and tells the holders.
+    public void raiseDiscardedVersion(long version) {
         discardedVersion = Math.max(discardedVersion, version);
     }
 }

@@ -91,6 +91,10 @@ public final class CommandBatcher {
         hasTermEnded = true;
     }
 
+    public boolean hasEnded() {
+        return hasTermEnded;
+    }
+
     /// Logs `command`, and returns its response once it is committed and applied.
     @SuppressWarnings("unchecked") // The handler of a Command<R> returns an R.
     public <R> CompletableFuture<R> submitCommand(Command<R> command) {

@@ -60,7 +60,12 @@ public enum RecordType {
     NODE_CLOCKS(134, KeyValueStore.Keyspace.STATE),
     KEY_CHANGES(140, KeyValueStore.Keyspace.STATE),
     SPLITS(141, KeyValueStore.Keyspace.STATE),
-    BUCKET_SET(145, KeyValueStore.Keyspace.STATE);
+    BUCKET_SET(145, KeyValueStore.Keyspace.STATE),
+    STORAGE_RESOURCE(194, KeyValueStore.Keyspace.STATE),
+    STORAGE_POLICY(195, KeyValueStore.Keyspace.STATE),
+    COOLDOWN_MARKS(196, KeyValueStore.Keyspace.STATE),
+    REMOTE_RANGES(197, KeyValueStore.Keyspace.STATE),
+    UNUSED_REMOTE_FILE(198, KeyValueStore.Keyspace.STATE);
 
     private final byte prefix;
     private final KeyValueStore.Keyspace keyspace;

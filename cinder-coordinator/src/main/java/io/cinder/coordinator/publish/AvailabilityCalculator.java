@@ -115,11 +115,11 @@ public final class AvailabilityCalculator {
 
     /// Queries skip a tablet without commits.
     private boolean isReadable(TabletState tablet) {
-        return tablet.getVersion() == tablet.getRewrittenVersion() || countReadableReplicas(tablet) > 0;
+        return tablet.getVersion() == tablet.getLastMovedVersion() || countReadableReplicas(tablet) > 0;
     }
 
     private boolean hasSingleCopy(TabletState tablet) {
-        return tablet.getVersion() > tablet.getRewrittenVersion()
+        return tablet.getVersion() > tablet.getLastMovedVersion()
                 && tablet.getPlacement().current().size() > 1
                 && countReadableReplicas(tablet) == 1;
     }

@@ -3,6 +3,7 @@ package io.cinder.coordinator.publish;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.core.id.NodeId;
@@ -66,6 +67,16 @@ public final class PublishFeed {
         this.store = store;
         this.capacityBytes = capacityBytes;
         this.startIndex = store.getLogIndex();
+    }
+
+    /// Sends each holder of `tablet` its current assignment.
+    public void addAssignments(TabletState tablet) {
+        for (NodeId nodeId : tablet.getPlacement().getHolderNodeIds()) {
+            addEvent(
+                    nodeId,
+                    new PublishEvent.ReplicasAssigned(
+                            tablet.getTableDescriptor(), List.of(tablet.createAssignment(nodeId))));
+        }
     }
 
     /// Adds an effect of the entry that is being applied.

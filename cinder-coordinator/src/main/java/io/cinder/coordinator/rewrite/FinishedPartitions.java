@@ -65,10 +65,11 @@ final class FinishedPartitions {
     }
 
     private static boolean hasVersionsToRewrite(PartitionState partition) {
-        return partition.getVersionSum()
-                > partition.getBucketSets().stream()
-                        .mapToLong(BucketSetState::getVersion)
-                        .sum();
+        return !partition.hasRemoteRanges()
+                && partition.getVersionSum()
+                        > partition.getBucketSets().stream()
+                                .mapToLong(BucketSetState::getVersion)
+                                .sum();
     }
 
     private boolean observePartition(PartitionState partition, long logTimeMillis) {

@@ -16,14 +16,12 @@ import io.cinder.coordinator.transaction.OpenTransaction;
 import io.cinder.coordinator.transaction.OpenTransactions;
 import io.cinder.coordinator.transaction.TransactionCommitter;
 import io.cinder.core.codec.TypeId;
-import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.MergeRule;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.metadata.RewrittenRange;
-import io.cinder.protocol.publish.PublishEvent;
 import io.cinder.protocol.rewrite.CommitRewrite;
 import io.cinder.protocol.rewrite.Rewrite;
 import io.cinder.protocol.rpc.Empty;
@@ -67,6 +65,7 @@ public record RewriteCommands(
         TableSchema schema = table.getDescriptor().getSchema();
         return Feature.BUCKET_SETS.isEnabled(store.getFeatureLevel())
                 && !partition.isDropped()
+                && !partition.hasRemoteRanges()
                 && !table.isStaged()
                 && schema.hasSharedTablets()
                 && schema.getMergeRule().kind() == MergeRule.Kind.APPEND
@@ -129,14 +128,8 @@ public record RewriteCommands(
         }
         tablets.discardRanges(set, rangeCount);
         for (BucketSetState.CommittedRange discarded : set.getRanges().subList(startIndex, rangeCount)) {
-            TabletState source =
-                    set.getOwner().getTablets().get(discarded.range().sourceIndex());
-            for (NodeId nodeId : source.getPlacement().getHolderNodeIds()) {
-                feed.addEvent(
-                        nodeId,
-                        new PublishEvent.ReplicasAssigned(
-                                source.getTableDescriptor(), List.of(source.createAssignment(nodeId))));
-            }
+            feed.addAssignments(
+                    set.getOwner().getTablets().get(discarded.range().sourceIndex()));
         }
     }
 

@@ -215,7 +215,7 @@ public final class ViewGenerations implements ViewMaintenance {
                 List.of(),
                 List.of(),
                 timeout,
-                base.getBucketSets().isEmpty() ? null : base.toDescriptor(),
+                base.isStoredAsLoaded() ? null : base.toDescriptor(),
                 /* isBulk= */ false);
     }
 

@@ -255,7 +255,7 @@ public final class ViewRepairPlanner implements LeaderTask {
                 removals.listRemovalsBetween(
                         baseTable.id(), repair.appliedRemovalNumber(), repair.throughRemovalNumber()),
                 computeTimeout(partition, versions),
-                base.getBucketSets().isEmpty() ? null : base.toDescriptor(),
+                base.isStoredAsLoaded() ? null : base.toDescriptor(),
                 bulkNodeIds.contains(node.getId()));
         runningRepairs.put(node.getId(), repair);
         Futures.addCallback(

@@ -28,5 +28,8 @@ public enum WorkClass {
     /// Reading, encoding and merging the rows of file loads. It has the lowest priority.
     BULK,
     /// Reads and writes of file loads that do no work per row. Tasks of other nodes wait for them.
-    BULK_IO
+    BULK_IO,
+
+    /// Requests to the object stores that hold old rows. They mostly wait, and hang during an outage.
+    REMOTE_IO
 }

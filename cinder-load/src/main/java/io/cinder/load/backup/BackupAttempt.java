@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -63,24 +64,29 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
     private CompletableFuture<FileTaskResult> backUpTablet(BackupTask.BackUpTablet task) {
         return submitStep(() -> TabletExporter.findLatestIndex(files, task))
                 .thenCompose(latest ->
-                        latest.map(this::verifyHistory).orElseGet(() -> CompletableFuture.completedFuture(List.of())))
-                .thenCompose(earlierParts -> services.removedRowFinder()
+                        latest.map(this::verifyHistory).orElseGet(() -> CompletableFuture.completedFuture(latest)))
+                .thenCompose(earlier -> services.removedRowFinder()
                         .resolveRemovals(task.tabletId(), task.removals())
                         .thenCompose(removals -> services.replicas()
-                                .openSnapshot(task.tabletId(), task.rewrittenVersion() + 1, task.version(), TIMEOUT)
-                                .thenCompose(snapshot -> exportTablet(task, snapshot, removals, earlierParts))));
+                                .openSnapshot(
+                                        task.tabletId(),
+                                        task.remoteRanges(),
+                                        task.rewrittenVersion() + 1,
+                                        task.version(),
+                                        TIMEOUT)
+                                .thenCompose(snapshot -> exportTablet(task, snapshot, removals, earlier))));
     }
 
     /// A cluster that was started from a copy of its directories has the same ID, but other rows in its later versions.
-    private CompletableFuture<List<TabletIndex.Part>> verifyHistory(TabletIndex index) {
+    private CompletableFuture<Optional<TabletIndex>> verifyHistory(TabletIndex index) {
         return callCoordinator(new VerifyLogPosition(index.snapshot()))
-                .thenApply(_ -> index.parts())
+                .thenApply(_ -> Optional.of(index))
                 .exceptionally(thrown -> {
                     CinderException failure = CinderException.from(thrown);
                     if (failure.getCode() != ErrorCode.IDENTITY_MISMATCH) {
                         throw failure;
                     }
-                    return List.of();
+                    return Optional.empty();
                 });
     }
 
@@ -88,12 +94,12 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
             BackupTask.BackUpTablet task,
             TabletSnapshot snapshot,
             RemovedRowFinder.SegmentCheck removals,
-            List<TabletIndex.Part> earlierParts) {
+            Optional<TabletIndex> earlier) {
         var exporter = new TabletExporter(files, task, snapshot, removals, services.verifiedFiles(), () -> {
             checkActive();
             services.node().environment().workers().paceBulkTask();
         });
-        CompletableFuture<FileTaskResult> result = submitStep(() -> exporter.exportTablet(earlierParts));
+        CompletableFuture<FileTaskResult> result = submitStep(() -> exporter.exportTablet(earlier));
         return result.whenComplete((_, _) -> snapshot.close());
     }
 

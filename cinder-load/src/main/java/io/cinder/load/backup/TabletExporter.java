@@ -7,8 +7,10 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.cinder.core.batch.LongVector;
+import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.load.backup.RepositoryFiles.DataFile;
@@ -16,6 +18,8 @@ import io.cinder.load.file.SourceOutageException;
 import io.cinder.protocol.backup.BackupTask;
 import io.cinder.protocol.backup.RestoredTransactionIds;
 import io.cinder.protocol.fileload.FileTaskResult.FilesCopied;
+import io.cinder.protocol.metadata.RemoteRange;
+import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.storage.purge.RemovedRowFinder;
 import io.cinder.storage.replica.ErasedSnapshotException;
 import io.cinder.storage.replica.SnapshotScope;
@@ -37,15 +41,21 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /// Writes the rows of a tablet that its earlier backups lack. It blocks, and is used once.
 ///
 /// The unit of reuse is a set of versions and not a file, because compaction replaces files, and differently on each
 /// replica. A version only ever loses rows, so an earlier part is still right if its versions have as many rows now.
+///
+/// Most rows of a table with a storage policy are remote, so a backup must not read them again: it counts them only
+/// after a removal or a purge, and trusts the sizes and versions of their files in the repository.
 final class TabletExporter {
     /// A file is the unit of a request to the object store, and of a prepare in a restore.
     private static final int TARGET_FILE_BYTES = 4 << 20;
+
+    private static final RecordCodec<RowRemoval> REMOVAL_CODEC = RecordCodec.of(RowRemoval.class);
 
     private final RepositoryFiles files;
     private final BackupTask.BackUpTablet task;
@@ -91,7 +101,11 @@ final class TabletExporter {
         }
     }
 
-    FilesCopied exportTablet(List<TabletIndex.Part> earlierParts) {
+    FilesCopied exportTablet(Optional<TabletIndex> earlier) {
+        List<TabletIndex.Part> earlierParts = earlier.map(TabletIndex::parts).orElse(List.of());
+        long removalDigest = computeRemovalDigest();
+        boolean hasSameRemovals = earlier.filter(index -> index.removalDigest() == removalDigest && removalDigest != 0)
+                .isPresent();
         long winnerDigest = task.schema().isKeyTable() ? computeWinnerDigest() : 0;
         Set<TabletIndex.FileEntry> storedFiles =
                 earlierParts.isEmpty() ? Set.of() : Set.copyOf(listFiles().values());
@@ -99,17 +113,22 @@ final class TabletExporter {
                 .filter(part -> listVersions().containsAll(getVersions(part)) && storedFiles.containsAll(part.files()))
                 .filter(part -> part.winnerDigest() == winnerDigest)
                 .toList();
-        List<TabletIndex.Part> parts = new ArrayList<>(selectUnchangedParts(intactParts));
-        parts.removeIf(part -> !part.files().stream()
-                .allMatch(file -> verifiedFiles.verifyOnce(files, task, file, () -> isRestorable(file))));
-        long reusedBytes = new TabletIndex(task.snapshot(), parts).getSizeBytes();
+        Map<Boolean, List<TabletIndex.Part>> partsByTrust =
+                intactParts.stream().collect(Collectors.partitioningBy(part -> hasSameRemovals && isRemote(part)));
+        List<TabletIndex.Part> parts = new ArrayList<>(requireNonNull(partsByTrust.get(true)));
+        parts.addAll(selectUnchangedParts(requireNonNull(partsByTrust.get(false))));
+        parts.removeIf(part -> !isRemote(part)
+                && !part.files().stream()
+                        .allMatch(file -> verifiedFiles.verifyOnce(files, task, file, () -> isRestorable(file))));
+        long reusedBytes = new TabletIndex(task.snapshot(), parts, removalDigest).getSizeBytes();
         VersionSet missingVersions =
                 listVersions().subtract(VersionSet.unionOf(Lists.transform(parts, TabletExporter::getVersions)));
         if (!missingVersions.isEmpty()) {
             parts.add(writePart(missingVersions, winnerDigest));
         }
-        var index = new TabletIndex(task.snapshot(), parts);
-        if (!missingVersions.isEmpty()) {
+        var index = new TabletIndex(task.snapshot(), parts, removalDigest);
+        if (!missingVersions.isEmpty()
+                || (!hasSameRemovals && !task.remoteRanges().isEmpty())) {
             files.writeRecord(getLatestPath(task), TabletIndex.CODEC, index);
         }
         return index.getRowCount() == 0
@@ -119,6 +138,22 @@ final class TabletExporter {
                         index.getRowCount(),
                         index.getSizeBytes(),
                         index.getSizeBytes() - reusedBytes);
+    }
+
+    private boolean isRemote(TabletIndex.Part part) {
+        List<RemoteRange> ranges = task.remoteRanges();
+        return !ranges.isEmpty()
+                && VersionSet.ofRange(ranges.getFirst().firstVersion(), RemoteRange.getLastVersion(ranges))
+                        .containsAll(getVersions(part));
+    }
+
+    /// Only a purge releases the removals that apply to a tablet. One that follows the snapshot may erase further rows.
+    private long computeRemovalDigest() {
+        Hasher hasher = Hashing.murmur3_128().newHasher().putLong(task.purgeIndex());
+        task.removals().forEach(removal -> hasher.putBytes(REMOVAL_CODEC.encode(removal)));
+        return task.purgeIndex() > task.snapshot().logIndex()
+                ? 0
+                : hasher.hash().asLong();
     }
 
     /// In a key table, a version loses rows to later loads and regains others by their reverts, so only a whole tablet
@@ -166,6 +201,9 @@ final class TabletExporter {
     }
 
     private List<TabletIndex.Part> selectUnchangedParts(List<TabletIndex.Part> parts) {
+        if (parts.isEmpty()) {
+            return parts;
+        }
         RangeMap<Long, Integer> partIndexesByVersion = TreeRangeMap.create();
         for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
             long[] bounds = parts.get(partIndex).versionRanges();

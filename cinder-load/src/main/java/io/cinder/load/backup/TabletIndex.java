@@ -7,7 +7,8 @@ import java.util.List;
 /// The data files that hold a tablet at `snapshot`.
 ///
 /// @param parts with disjoint versions; each backup adds at most one
-record TabletIndex(CommittedPosition snapshot, List<Part> parts) {
+/// @param removalDigest a later snapshot with the same one has lost no further rows; 0 if that is unknown
+record TabletIndex(CommittedPosition snapshot, List<Part> parts, long removalDigest) {
     static final RecordCodec<TabletIndex> CODEC = RecordCodec.of(TabletIndex.class);
 
     /// @param versionRanges as `VersionSet` stores them

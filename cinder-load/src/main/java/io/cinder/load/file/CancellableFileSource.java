@@ -81,11 +81,16 @@ record CancellableFileSource(FileSource source, TaskActivity activity, boolean u
     }
 
     @Override
+    public FileUploads getUploads() {
+        return new CancellableUploads(source.getUploads(), this);
+    }
+
+    @Override
     public void close() {
         source.close();
     }
 
-    private <T> T runCall(Callable<T> call) throws IOException {
+    <T> T runCall(Callable<T> call) throws IOException {
         ABANDONED_FILE_CALLS.removeIf(Future::isDone);
         if (activity.checkCancelled()) {
             throw createCancellationError();

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 
 /// The pauses between the attempts at one request to an object store. They end before a task's stall timeout.
-final class OutageRetries {
+public final class OutageRetries {
     private static final Duration TIMEOUT = Duration.ofSeconds(15);
     private static final long MAX_PAUSE_MILLIS = 2_000;
 
@@ -13,7 +13,7 @@ final class OutageRetries {
     private long pauseMillis = 20;
 
     /// Blocks until the next attempt is due, or throws `outage` if there is none.
-    void pauseOrThrow(SourceOutageException outage) throws IOException {
+    public void pauseOrThrow(SourceOutageException outage) throws IOException {
         if (System.nanoTime() - startNanos >= TIMEOUT.toNanos()) {
             throw outage;
         }

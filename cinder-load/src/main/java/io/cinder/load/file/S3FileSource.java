@@ -1,6 +1,7 @@
 package io.cinder.load.file;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
 import io.cinder.core.error.CinderException;
@@ -280,7 +281,7 @@ final class S3FileSource implements FileSource {
         try (ResponseInputStream<GetObjectResponse> body = client.getObject(request -> request.bucket(location.bucket())
                 .key(location.key())
                 .range(range)
-                .ifMatch(file.version()))) {
+                .ifMatch(Strings.emptyToNull(file.version())))) {
             checkResponse(file, position, body.response());
             try {
                 while (target.hasRemaining()) {
@@ -350,7 +351,9 @@ final class S3FileSource implements FileSource {
     /// HTTP lets a server or a cache ignore `Range`, and some stores ignore `If-Match`.
     private static void checkResponse(SourceFile file, long position, GetObjectResponse response) throws IOException {
         CharMatcher quotes = CharMatcher.is('"');
-        if (response.eTag() != null && !quotes.trimFrom(response.eTag()).equals(quotes.trimFrom(file.version()))) {
+        if (response.eTag() != null
+                && !file.version().isEmpty()
+                && !quotes.trimFrom(response.eTag()).equals(quotes.trimFrom(file.version()))) {
             throw new FileChangedException(file);
         }
         if (position > 0 && !String.valueOf(response.contentRange()).startsWith("bytes " + position + "-")) {

@@ -13,8 +13,8 @@ import io.cinder.core.runtime.Workers;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.load.Loader;
 import io.cinder.load.transaction.LoadTransaction;
+import io.cinder.load.transaction.TransactionFactory;
 import io.cinder.load.transaction.TransactionRequest;
-import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.RewrittenRange;
 import io.cinder.protocol.rewrite.CommitRewrite;
 import io.cinder.protocol.rewrite.PollRewrite;
@@ -31,7 +31,6 @@ import io.cinder.storage.segment.SegmentSelection;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -66,15 +65,13 @@ final class RewriteAttempt {
         this.replicas = replicas;
         this.request = request;
         this.range = request.rewrite().range();
-        // With a version, the tablets need no claim of their partition.
-        long[] versions = new long[request.target().tablets().size()];
-        Arrays.fill(versions, 1);
+
         begin = loader.transactions()
                 .beginPartitionLoad(
                         new TransactionRequest(
                                 "", request.table().getName(), null, "", TRANSACTION_TIMEOUT, LoadSource.REWRITE),
                         request.table(),
-                        new PartitionSnapshot(request.target(), versions, /* hasSharedTablets= */ true, 0));
+                        TransactionFactory.assumeCommits(request.target(), /* hasSharedTablets= */ true));
         result = begin.thenCompose(this::runTransaction).exceptionally(thrown -> {
             throw translateFailure(thrown);
         });

@@ -14,6 +14,7 @@ import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TableSnapshot;
@@ -28,6 +29,7 @@ import io.cinder.protocol.transaction.ReserveTransaction;
 import io.cinder.protocol.transaction.WriteTarget;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -106,9 +108,15 @@ public final class TransactionFactory {
         BackupJobSpec spec = task.spec();
         var request = new TransactionRequest(
                 spec.databaseName(), task.table().getName(), null, spec.userName(), spec.timeout(), LoadSource.RESTORE);
-        var partition = new PartitionSnapshot(
-                task.partition(), new long[task.partition().tablets().size()], false, 0);
-        return beginPartitionLoad(request, task.table(), partition);
+        return beginPartitionLoad(
+                request, task.table(), assumeCommits(task.partition(), /* hasSharedTablets= */ false));
+    }
+
+    /// Gives each tablet a version, so that a load uses exactly these tablets, and does not claim their partition.
+    public static PartitionSnapshot assumeCommits(PartitionDescriptor partition, boolean hasSharedTablets) {
+        long[] versions = new long[partition.tablets().size()];
+        Arrays.fill(versions, 1);
+        return new PartitionSnapshot(partition, versions, hasSharedTablets, 0);
     }
 
     /// Begins a load into one existing partition of a table that has no name in the catalog.

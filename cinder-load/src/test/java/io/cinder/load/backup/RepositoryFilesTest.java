@@ -88,7 +88,7 @@ class RepositoryFilesTest {
         files.writeRecord(
                 "tablets/1/latest-" + ID,
                 TabletIndex.CODEC,
-                new TabletIndex(createTask(20).snapshot(), List.of()));
+                new TabletIndex(createTask(20).snapshot(), List.of(), 0));
 
         assertThat(TabletExporter.findLatestIndex(files, createTask(20))).isPresent();
         assertThat(TabletExporter.findLatestIndex(files, createTask(19))).isEmpty();
@@ -157,7 +157,9 @@ class RepositoryFilesTest {
                 1,
                 List.of(),
                 0,
-                /* keyBucket= */ null);
+                /* keyBucket= */ null,
+                List.of(),
+                0);
     }
 
     private RepositoryFiles openFiles(String path) throws IOException {

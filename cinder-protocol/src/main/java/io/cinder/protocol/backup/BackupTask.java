@@ -6,6 +6,7 @@ import io.cinder.core.schema.KeyBucket;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.coordinator.CommittedPosition;
 import io.cinder.protocol.metadata.PartitionDescriptor;
+import io.cinder.protocol.metadata.RemoteRange;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.TableDescriptor;
 import java.util.List;
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /// A task of a backup or restore. Each can be repeated, and ends with `FilesCopied`.
 public sealed interface BackupTask {
-    /// Writes the rows of a local replica that the repository lacks.
+    /// Writes the rows of a tablet that the repository lacks, from its remote ranges and a local replica.
+    ///
+    /// @param remoteRanges the current ones, which may be later than the snapshot
+    /// @param purgeIndex likewise, the log index of the table's last purge
     @TypeId(1)
     record BackUpTablet(
             CommittedPosition snapshot,
@@ -22,7 +26,9 @@ public sealed interface BackupTask {
             long version,
             List<RowRemoval> removals,
             long rewrittenVersion,
-            @Nullable KeyBucket keyBucket)
+            @Nullable KeyBucket keyBucket,
+            List<RemoteRange> remoteRanges,
+            long purgeIndex)
             implements BackupTask {}
 
     @TypeId(2)
@@ -34,6 +40,7 @@ public sealed interface BackupTask {
 
     /// Loads a tablet of a staged table, in a transaction of its own.
     ///
+    /// @param partition has the tablet at the index of `source`, and may lack the others
     /// @param isCommitted an earlier attempt has committed, and only its result was lost
     @TypeId(4)
     record RestoreTablet(

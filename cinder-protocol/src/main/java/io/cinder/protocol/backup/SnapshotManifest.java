@@ -82,7 +82,11 @@ public record SnapshotManifest(
     /// @param indexPath the file that lists the tablet's data files; null if it has no rows, or is not copied yet
     /// @param rewrittenVersion the rows through this version are in other tablets of the snapshot
     public record Tablet(
-            TabletId id, int index, long version, @Nullable String indexPath, long rewrittenVersion) {}
+            TabletId id, int index, long version, @Nullable String indexPath, long rewrittenVersion) {
+        public Tablet withIndex(int newIndex) {
+            return new Tablet(id, newIndex, version, indexPath, rewrittenVersion);
+        }
+    }
 
     /// Completes the plan of a backup with the files that it has written.
     public SnapshotManifest withPaths(Map<TabletId, String> indexPaths, List<String> newLabelPaths) {

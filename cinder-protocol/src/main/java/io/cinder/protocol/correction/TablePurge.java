@@ -7,12 +7,15 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Request;
+import io.cinder.protocol.tiering.ClearRemoteCache;
+import io.cinder.protocol.tiering.ReadRemotePurge;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +48,7 @@ public final class TablePurge {
     private long previousPassId;
     private volatile String description = BETWEEN_STEPS;
     private volatile boolean isCancelled;
+    private volatile int inheritedFileCount;
 
     public TablePurge(NodeContext node, TableId tableId) {
         this.node = node;
@@ -58,11 +62,18 @@ public final class TablePurge {
         return node.coordinator()
                 .call(new PurgeHistory(new UUID(random.nextLong(), random.nextLong()), tableId), REQUEST_TIMEOUT)
                 .thenCompose(_ -> readScope())
-                .thenCompose(scope -> replicateRemovals(scope).thenApply(_ -> scope))
+                .thenCompose(scope -> replicateRemovals(scope)
+                        .thenCompose(_ -> eraseRemoteFiles())
+                        .thenApply(_ -> scope))
                 .thenCompose(scope -> eraseLoadErrors(scope, 0)
                         .thenCompose(erasureIndex -> runPasses(scope, /* releasesFiles= */ false)
                                 .thenCompose(releaseIndex -> eraseOnCoordinators(Math.max(erasureIndex, releaseIndex))))
                         .thenApply(_ -> scope.openTransactionIds()));
+    }
+
+    /// Returns how many files from before a recovery keep their rows, once [#purgeTable] has finished.
+    public int getInheritedFileCount() {
+        return inheritedFileCount;
     }
 
     /// Sends an idempotent `request` to every node. It waits for absent nodes until [#cancel].
@@ -113,6 +124,32 @@ public final class TablePurge {
                     ? CompletableFuture.allOf()
                     : waitForNextPoll().thenCompose(_ -> waitForMembers(logIndex));
         });
+    }
+
+    /// The leader replaces each remote file from before the purge. Later files lack the removed rows.
+    private CompletableFuture<Void> eraseRemoteFiles() {
+        return Futures.repeatStep(
+                scheduler,
+                () -> node.metadata()
+                        .takeSnapshot(List.of(), REQUEST_TIMEOUT)
+                        .thenCompose(snapshot -> Feature.REMOTE_STORAGE.isEnabled(
+                                        snapshot.catalog().featureLevel())
+                                ? node.coordinator()
+                                        .call(new ReadRemotePurge(tableId), REQUEST_TIMEOUT)
+                                        .thenCompose(this::waitForRemoteFiles)
+                                : CompletableFuture.completedFuture(false)));
+    }
+
+    /// Returns whether any file remains.
+    private CompletableFuture<Boolean> waitForRemoteFiles(ReadRemotePurge.Response files) {
+        inheritedFileCount = files.inheritedFileCount();
+        setRemainingWork(
+                "object store", files.fileCount() > 0 ? "replacing or deleting fileCount=" + files.fileCount() : null);
+        if (files.fileCount() > 0) {
+            return waitForNextPoll().thenApply(_ -> true);
+        }
+        return (files.hasResources() ? callAllNodes(new ClearRemoteCache()) : CompletableFuture.allOf())
+                .thenApply(_ -> false);
     }
 
     /// Returns a log index at which the errors are erased.

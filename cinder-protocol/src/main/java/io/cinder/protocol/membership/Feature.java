@@ -12,7 +12,7 @@ public enum Feature {
     BACKUP_LEVELS(FeatureLevel.LEVEL_4, "This snapshot"),
 
     /// A `TRUNCATE` that creates no empty partitions in place of many tablets, and `DeleteBackupResults`, for which
-    /// the task results of an ended backup or restore stay.
+    /// the task results of an ended backup or restore stay. A `RestoreTablet` with only its own tablet.
     BOUNDED_COMMANDS(FeatureLevel.LEVEL_4, "This command"),
 
     /// The rewrite by bucket: `BucketSet`s in descriptors, their commands and `BUCKET_SET` records, `baseVersion` of
@@ -78,6 +78,10 @@ public enum Feature {
 
     /// The message `QueryActivityRoutes.ReadActivity`.
     QUERY_STATISTICS(FeatureLevel.LEVEL_4, "The list of recent queries"),
+
+    /// `RemoteRange`s in descriptors, scans and backup tasks, remote files, the messages of the package `tiering` with
+    /// their records, and the table property `storage_policy`.
+    REMOTE_STORAGE(FeatureLevel.LEVEL_4, "A resource or storage policy"),
 
     /// Writes that belong to the transaction of a SQL session: `GetClosedTransactions` and `CommitWithDeletes`.
     SQL_TRANSACTIONS(FeatureLevel.LEVEL_4, "A write in a SQL transaction"),

@@ -8,7 +8,17 @@ import java.util.List;
 ///
 /// @param replicaNodeIds the current replicas, by replica number; only these count for a majority
 /// @param incomingNodeIds nodes that are catching up to replace a current replica
-public record TabletDescriptor(TabletId id, List<NodeId> replicaNodeIds, List<NodeId> incomingNodeIds) {
+/// @param remoteRanges the versions whose rows are in an object store, in ascending order
+public record TabletDescriptor(
+        TabletId id, List<NodeId> replicaNodeIds, List<NodeId> incomingNodeIds, List<RemoteRange> remoteRanges) {
+    public TabletDescriptor(TabletId id, List<NodeId> replicaNodeIds, List<NodeId> incomingNodeIds) {
+        this(id, replicaNodeIds, incomingNodeIds, List.of());
+    }
+
+    public TabletDescriptor withRemoteRanges(List<RemoteRange> ranges) {
+        return ranges.isEmpty() ? this : new TabletDescriptor(id, replicaNodeIds, incomingNodeIds, ranges);
+    }
+
     public int getMajorityCount() {
         return computeMajorityCount(replicaNodeIds.size());
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import io.cinder.core.error.CinderException;
@@ -21,6 +22,7 @@ import io.cinder.query.scan.ScanRequest;
 import io.cinder.query.view.ViewRewriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -107,9 +109,17 @@ final class ReplicaSelector {
         this.attempts = new HedgedAttempts<>(scheduler);
     }
 
-    void start(List<ScanTarget> targets, boolean startsSplit) {
+    void start(List<ScanTarget> plannedTargets, boolean startsSplit) {
+        boolean isRemote =
+                Iterables.any(plannedTargets, target -> !target.remoteRanges().isEmpty());
+        List<ScanTarget> targets = isRemote
+                ? plannedTargets.stream().map(router::replaceUnhealthyNodes).toList()
+                : plannedTargets;
         isReducer = targets.size() == 1 && targets.getFirst().isReducer();
-        isNarrow = targets.size() == 1 && !isReducer && !owner.getPriority().isLong();
+        isNarrow = targets.size() == 1
+                && !isReducer
+                && !isRemote
+                && !owner.getPriority().isLong();
         if (isNarrow) {
             List<NodeId> nodeIds = targets.getFirst().nodeIds();
             nodeCount = nodeIds.size();
@@ -165,7 +175,7 @@ final class ReplicaSelector {
         sendAttempts(assignments, FIRST_REASON);
         Map<NodeId, List<ScanTablet>> movedTablets = new TreeMap<>();
         for (ScanTablet tablet : tablets) {
-            if (!isStopped && !isReducer && !tablet.hasAttemptOn(tablet.getPreferredNodeId())) {
+            if (!isStopped && !isReducer && !tablet.isRemote() && !tablet.hasAttemptOn(tablet.getPreferredNodeId())) {
                 movedTablets
                         .computeIfAbsent(tablet.getPreferredNodeId(), _ -> new ArrayList<>())
                         .add(tablet);
@@ -313,6 +323,13 @@ final class ReplicaSelector {
     void retryAttempt(ScanAttempt attempt, CinderException error) {
         discardAttempt(attempt);
         attempt.tablets.forEach(tablet -> tablet.recordFailure(attempt.scan.getNodeId()));
+        // All nodes share an object store, so each gets one attempt, and loads need not avoid any.
+        boolean isStoreFailure = attempt.tablets.stream().anyMatch(ScanTablet::isRemote)
+                && (error.getCode() == ErrorCode.SOURCE_UNAVAILABLE || error.getCode() == ErrorCode.CORRUPT_DATA);
+        if (isStoreFailure && !attempt.tablets.stream().allMatch(ScanTablet::hasUntriedReplica)) {
+            collector.failScan(error);
+            return;
+        }
         if (ViewRewriter.canBaseTableHelp(error)) {
             attempt.tablets.forEach(tablet -> tablet.recordUnavailability(attempt.scan.getNodeId()));
             // No retry brings back the lost deltas of a view, and the query can read its table instead.
@@ -337,6 +354,7 @@ final class ReplicaSelector {
         // A node that is full of scans still serves loads, which share the suspicion.
         // One that has no buffer of a view is not slow either.
         if (error.getCode() != ErrorCode.OVERLOADED
+                && !isStoreFailure
                 && !(error.getCode() == ErrorCode.VERSION_NOT_AVAILABLE
                         && attempt.tablets.getFirst().isView())) {
             router.suspectNode(attempt.scan.getNodeId());
@@ -394,8 +412,7 @@ final class ReplicaSelector {
     private void sendAttempts(Map<NodeId, List<ScanTablet>> assignments, String reason) {
         int sentCount = 0;
         for (Map.Entry<NodeId, List<ScanTablet>> entry : assignments.entrySet()) {
-            for (List<ScanTablet> part : Lists.partition(
-                    entry.getValue(), isSplit ? 1 : entry.getValue().size())) {
+            for (List<ScanTablet> part : divideTablets(entry.getValue())) {
                 if (!isStopped) {
                     sendAttempt(entry.getKey(), part, reason.equals(FIRST_REASON));
                     sentCount++;
@@ -405,6 +422,22 @@ final class ReplicaSelector {
         if (sentCount > 0) {
             router.countRequests(reason, sentCount);
         }
+    }
+
+    /// Remote tablets get an attempt of their own, which the hedge of a local one does not discard.
+    private Collection<List<ScanTablet>> divideTablets(List<ScanTablet> assigned) {
+        if (isSplit || !Iterables.any(assigned, ScanTablet::isRemote)) {
+            return Lists.partition(assigned, isSplit ? 1 : assigned.size());
+        }
+        return Multimaps.asMap(Multimaps.index(assigned, ScanTablet::isRemote)).values();
+    }
+
+    /// A hedge of a scan that waits for an object store would only request its bytes again.
+    private boolean needsHedge(ScanTablet tablet) {
+        return tablet.canHedge()
+                && (!tablet.isRemote()
+                        || tablet.copyPendingAttempts().stream()
+                                .allMatch(attempt -> router.checkStalled(attempt.scan.getNodeId())));
     }
 
     private void sendAttempt(NodeId nodeId, List<ScanTablet> assigned, boolean isFirst) {
@@ -499,7 +532,7 @@ final class ReplicaSelector {
 
     private void sendHedges(Duration delay, int refusalCount) {
         Map<NodeId, List<ScanTablet>> assignments =
-                assignTablets(tablets.stream().filter(ScanTablet::canHedge).toList());
+                assignTablets(tablets.stream().filter(this::needsHedge).toList());
         // Behind a queue that is as long as the wait so far, a hedge would not win.
         long nowNanos = scheduler.getNanoTime();
         assignments

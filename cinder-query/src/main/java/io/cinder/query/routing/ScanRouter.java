@@ -16,6 +16,7 @@ import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.node.PeerHealth;
+import io.cinder.protocol.node.SlowNodePolicy;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transport.TrafficClass;
@@ -32,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +66,7 @@ public final class ScanRouter {
     private final RetryBudget retryBudget;
     private final LoadingCache<String, NodeBacklogs> backlogsByUser =
             CacheBuilder.newBuilder().maximumSize(MAX_TRACKED_USER_COUNT).build(CacheLoader.from(NodeBacklogs::new));
+    private final Set<NodeId> probedNodeIds = new HashSet<>();
     private final SlowStart slowStart = new SlowStart();
     private final NodeDelays delays = new NodeDelays();
     private final PeerHealth peerHealth;
@@ -156,6 +159,33 @@ public final class ScanRouter {
         Collections.rotate(nodeIds.subList(0, Math.min(healthyIds.size(), nodeIds.size())), -slotIndex);
         return ScanTarget.ofReducer(
                 tableId, List.copyOf(nodeIds.subList(0, Math.min(REDUCER_CANDIDATE_COUNT, nodeIds.size()))));
+    }
+
+    /// Gives a target whose rows are all remote to other nodes, if none of its replicas is healthy. The replicas
+    /// otherwise read it, so that three caches at most hold its rows.
+    ScanTarget replaceUnhealthyNodes(ScanTarget target) {
+        if (!target.isEntirelyRemote() || target.nodeIds().stream().anyMatch(peerHealth::isHealthy)) {
+            return target;
+        }
+        List<NodeId> nodeIds = new ArrayList<>(listHealthyNodes());
+        Collections.shuffle(nodeIds, new SplittableRandom(target.tabletId().value()));
+        return nodeIds.isEmpty()
+                ? target
+                : target.withNodeIds(
+                        nodeIds.stream().limit(target.nodeIds().size()).toList());
+    }
+
+    /// Returns whether a node whose scan may be waiting for an object store is unhealthy, and otherwise probes it.
+    boolean checkStalled(NodeId nodeId) {
+        if (peerHealth.isHealthy(nodeId) && probedNodeIds.add(nodeId)) {
+            Futures.addCallback(
+                    callNode(nodeId, new ScanRequest.GetBacklog(""), SlowNodePolicy.TOLERATED_BULK_DELAY)
+                            .whenComplete((_, _) -> probedNodeIds.remove(nodeId)),
+                    environment.scheduler(),
+                    _ -> {},
+                    _ -> suspectNode(nodeId));
+        }
+        return !peerHealth.isHealthy(nodeId);
     }
 
     /// Returns a function that counts how many of the currently open scans of some tables may have temporary files.

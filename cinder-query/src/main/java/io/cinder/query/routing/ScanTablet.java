@@ -56,7 +56,13 @@ final class ScanTablet {
                 target.excludesOwnBucket(),
                 target.versionBounds(),
                 target.viewSnapshot(),
-                target.keyBucket());
+                target.keyBucket(),
+                target.remoteRanges());
+    }
+
+    /// Returns whether its scan may wait for an object store, which says nothing about the node.
+    boolean isRemote() {
+        return !target.remoteRanges().isEmpty();
     }
 
     /// Returns the best replica that has no attempt.

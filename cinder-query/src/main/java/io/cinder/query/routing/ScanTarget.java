@@ -4,6 +4,7 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.KeyBucket;
+import io.cinder.protocol.metadata.RemoteRange;
 import io.cinder.protocol.metadata.TabletVersionRanges;
 import io.cinder.protocol.metadata.ViewSnapshot;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// @param versionBounds likewise
 /// @param viewSnapshot likewise
 /// @param keyBucket likewise
+/// @param remoteRanges likewise
 public record ScanTarget(
         TableId tableId,
         TabletId tabletId,
@@ -24,7 +26,8 @@ public record ScanTarget(
         boolean excludesOwnBucket,
         long[] versionBounds,
         @Nullable ViewSnapshot viewSnapshot,
-        @Nullable KeyBucket keyBucket) {
+        @Nullable KeyBucket keyBucket,
+        List<RemoteRange> remoteRanges) {
     private static final long[] ALL_VERSIONS = {};
 
     private static final TabletId NO_TABLET = new TabletId(0);
@@ -40,25 +43,40 @@ public record ScanTarget(
 
     public ScanTarget(
             TableId tableId, TabletId tabletId, long version, List<NodeId> nodeIds, boolean excludesOwnBucket) {
-        this(tableId, tabletId, version, nodeIds, excludesOwnBucket, ALL_VERSIONS, null, null);
+        this(tableId, tabletId, version, nodeIds, excludesOwnBucket, ALL_VERSIONS, null, null, List.of());
     }
 
     public ScanTarget withViewSnapshot(@Nullable ViewSnapshot snapshot) {
         return snapshot == null
                 ? this
                 : new ScanTarget(
-                        tableId, tabletId, version, nodeIds, excludesOwnBucket, versionBounds, snapshot, keyBucket);
+                        tableId,
+                        tabletId,
+                        version,
+                        nodeIds,
+                        excludesOwnBucket,
+                        versionBounds,
+                        snapshot,
+                        keyBucket,
+                        remoteRanges);
     }
 
     ScanTarget withKeyBucket(KeyBucket bucket) {
         return new ScanTarget(
-                tableId, tabletId, version, nodeIds, excludesOwnBucket, versionBounds, viewSnapshot, bucket);
+                tableId,
+                tabletId,
+                version,
+                nodeIds,
+                excludesOwnBucket,
+                versionBounds,
+                viewSnapshot,
+                bucket,
+                remoteRanges);
     }
 
     /// Returns the target for which only the replica on `nodeId` may answer.
     public ScanTarget withNode(NodeId nodeId) {
-        return new ScanTarget(
-                tableId, tabletId, version, List.of(nodeId), excludesOwnBucket, versionBounds, viewSnapshot, keyBucket);
+        return withNodeIds(List.of(nodeId));
     }
 
     /// Returns the target for only the rows of `versions`, which is not empty.
@@ -72,7 +90,39 @@ public record ScanTarget(
                 excludesOwnBucket,
                 bounds,
                 viewSnapshot,
-                keyBucket);
+                keyBucket,
+                remoteRanges);
+    }
+
+    /// Returns the target that reads the versions of `tabletRanges` from an object store.
+    ScanTarget withRemoteRanges(List<RemoteRange> tabletRanges) {
+        if (tabletRanges.isEmpty()) {
+            return this;
+        }
+        long firstVersion = versionBounds.length == 0 ? 1 : versionBounds[0];
+        List<RemoteRange> ranges = tabletRanges.stream()
+                .filter(range -> range.firstVersion() <= version && range.lastVersion() >= firstVersion)
+                .toList();
+        return new ScanTarget(
+                tableId, tabletId, version, nodeIds, excludesOwnBucket, versionBounds, viewSnapshot, keyBucket, ranges);
+    }
+
+    ScanTarget withNodeIds(List<NodeId> newNodeIds) {
+        return new ScanTarget(
+                tableId,
+                tabletId,
+                version,
+                newNodeIds,
+                excludesOwnBucket,
+                versionBounds,
+                viewSnapshot,
+                keyBucket,
+                remoteRanges);
+    }
+
+    /// Returns whether any node can read it.
+    boolean isEntirelyRemote() {
+        return !remoteRanges.isEmpty() && version <= RemoteRange.getLastVersion(remoteRanges);
     }
 
     /// Returns how many nodes can run a scan of `targets` at once.

@@ -185,10 +185,10 @@ public final class TabletSelector {
 
     private void addTarget(TabletDescriptor tablet, long[] bounds, boolean excludesOwnBucket) {
         ScanTarget target = createTarget(tablet, bounds[bounds.length - 1] - 1, excludesOwnBucket);
-        targets.add(
-                bounds.length == 2 && bounds[0] == 1
-                        ? target
-                        : target.selectVersions(new TabletVersionRanges(tablet.id(), bounds)));
+        ScanTarget selected = bounds.length == 2 && bounds[0] == 1
+                ? target
+                : target.selectVersions(new TabletVersionRanges(tablet.id(), bounds));
+        targets.add(selected.withRemoteRanges(tablet.remoteRanges()));
     }
 
     private ScanTarget createTarget(TabletDescriptor tablet, long version, boolean excludesOwnBucket) {

@@ -1,11 +1,13 @@
 package io.cinder.query.scan;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Workers;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.plan.PlanNode;
+import io.cinder.storage.remote.MissingBytesException;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.view.BufferSnapshot;
@@ -16,8 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /// The unread row groups of a scan, which its tasks share. Thread-safe.
@@ -26,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 /// a scan of one large tablet is parallel too. It reads each disk in the workers of that disk, so one that hangs blocks
 /// no scan of the others. It moves only when its disk is exhausted, and concurrent tasks take different disks.
 final class RowGroupQueue {
+    /// When the index of a remote file or segment is missing, those of this many further ones are requested with it.
+    private static final int TABLET_READ_AHEAD_COUNT = 8;
+
+    private static final int SEGMENT_READ_AHEAD_COUNT = 64;
+
     private final ChunkCache cache;
     private final RowGroupSelector selector;
     private final MemoryAccount memory;
@@ -33,6 +42,8 @@ final class RowGroupQueue {
     private final List<DiskQueue> disks;
     private final Queue<BufferSnapshot> viewBuffers = new ConcurrentLinkedQueue<>();
     private final AtomicInteger nextDiskIndex = new AtomicInteger();
+    private final AtomicLong selectedSegmentCount = new AtomicLong();
+    private final boolean hasRemoteFiles;
 
     record RowGroup(
             TabletId tabletId, TabletSnapshot snapshot, SegmentSelection selection, CachedSegment segment, int index) {}
@@ -72,6 +83,12 @@ final class RowGroupQueue {
             }
         }
         disks = List.copyOf(disksByWorkers.values());
+        hasRemoteFiles = Iterables.any(
+                openTablets, tablet -> !tablet.request().remoteRanges().isEmpty());
+    }
+
+    boolean hasRemoteFiles() {
+        return hasRemoteFiles;
     }
 
     boolean isEmpty() {
@@ -118,6 +135,24 @@ final class RowGroupQueue {
     final class Cursor {
         private DiskQueue disk = disks.getFirst();
         private @Nullable Tablet tablet;
+        private @Nullable CompletableFuture<?> pendingFetch;
+
+        /// Makes the task's next time slice wait for `fetch`.
+        void setPendingFetch(CompletableFuture<?> fetch) {
+            pendingFetch = fetch;
+        }
+
+        @Nullable
+        CompletableFuture<?> takePendingFetch() {
+            CompletableFuture<?> fetch = pendingFetch;
+            pendingFetch = null;
+            return fetch;
+        }
+
+        /// Returns a number that rises whenever any task has finished with the index of a segment.
+        long getProgress() {
+            return selectedSegmentCount.get();
+        }
 
         @Nullable
         TopValueFilter getTopValueFilter() {
@@ -188,9 +223,7 @@ final class RowGroupQueue {
                 return null;
             }
             if (selections == null) {
-                selections = source.snapshot()
-                        .openVisibleSegments(
-                                selector.getScope(source.request()), selector.listRanges(), footerMemory::addBytes);
+                selections = openSegments();
                 segments = selector.orderByAge(cache.openTablet(source.request().tabletId(), selections));
                 selections = selector.orderByAge(selections);
                 selections =
@@ -201,7 +234,7 @@ final class RowGroupQueue {
                     markExhausted();
                     return null;
                 }
-                remainingRowGroups = selectRowGroups(selections.get(++segmentIndex));
+                remainingRowGroups = selectNextRowGroups(selections);
             }
             int rowGroupIndex = remainingRowGroups.nextSetBit(0);
             remainingRowGroups.clear(rowGroupIndex);
@@ -211,6 +244,39 @@ final class RowGroupQueue {
                     selections.get(segmentIndex),
                     segments.get(segmentIndex),
                     rowGroupIndex);
+        }
+
+        private List<SegmentSelection> openSegments() {
+            try {
+                return source.snapshot()
+                        .openVisibleSegments(
+                                selector.getScope(source.request()), selector.listRanges(), footerMemory::addBytes);
+            } catch (MissingBytesException missing) {
+                int nextIndex = disk.tablets().indexOf(this) + 1;
+                throw missing.addSteps(
+                        nextIndex,
+                        Math.min(
+                                nextIndex + TABLET_READ_AHEAD_COUNT,
+                                disk.tablets().size()),
+                        index -> disk.tablets().get(index).source.snapshot().openRemoteIndexes());
+            }
+        }
+
+        private BitSet selectNextRowGroups(List<SegmentSelection> opened) {
+            int nextIndex = segmentIndex + 1;
+            try {
+                BitSet rowGroups = selectRowGroups(opened.get(nextIndex));
+                segmentIndex = nextIndex;
+                if (hasRemoteFiles) {
+                    selectedSegmentCount.incrementAndGet();
+                }
+                return rowGroups;
+            } catch (MissingBytesException missing) {
+                throw missing.addSteps(
+                        nextIndex + 1,
+                        Math.min(nextIndex + SEGMENT_READ_AHEAD_COUNT, opened.size()),
+                        index -> selectRowGroups(opened.get(index)));
+            }
         }
 
         private void markExhausted() {

@@ -17,6 +17,7 @@ import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.expression.Evaluator;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.Vectors;
+import io.cinder.storage.remote.MissingBytesException;
 import io.cinder.storage.segment.ColumnChunk;
 import io.cinder.storage.segment.RowBitmap;
 import io.cinder.storage.segment.RowMask;
@@ -64,6 +65,7 @@ final class RowGroupReader {
     private final BitSet decodedColumns = new BitSet();
     private final int[] selectedRows = new int[Operator.BATCH_ROW_COUNT];
 
+    private int nextRow;
     private @Nullable Segment transactionSegment;
     private Map<Long, TransactionId> transactionsByVersion = Map.of();
 
@@ -91,10 +93,17 @@ final class RowGroupReader {
         batch = ColumnBatch.create(scan.getTypes(), 0);
     }
 
-    /// The previous row group must have been read to its end.
-    Operator openRowGroup(RowGroupQueue.RowGroup rowGroup) {
+    /// Returns the row from which the current row group must be opened again after a [MissingBytesException].
+    int getNextRow() {
+        return nextRow;
+    }
+
+    /// Abandons the previous row group, and reads the rows from `firstRow` on.
+    Operator openRowGroup(RowGroupQueue.RowGroup rowGroup, int firstRow) {
         CachedSegment segment = rowGroup.segment();
-        int startRow = 0;
+        nextRow = firstRow;
+        remainingBlocks.clear();
+        int startRow = firstRow;
         int endRow = Integer.MAX_VALUE;
         undecidedConditions.clear();
         for (RangeCondition condition : rangeConditions) {
@@ -178,9 +187,11 @@ final class RowGroupReader {
             batchStartRow = Math.max(startRow, firstBlock * Segment.BLOCK_ROW_COUNT);
             batchEndRow = Math.min(endRow, endBlock * Segment.BLOCK_ROW_COUNT);
             decodedColumns.clear();
-            profile.addScannedRows(batchEndRow - batchStartRow);
+
             int selectedCount = selectTopValues(applyRangeConditions(firstBlock, endBlock));
             ColumnBatch result = decodeWinners(skipRemovedRows(selectVisibleRows(selectedCount)));
+            profile.addScannedRows(batchEndRow - batchStartRow);
+            nextRow = batchEndRow;
             if (topValues != null && result.getRowCount() > 0) {
                 topValues.addRows(result);
             }
@@ -252,9 +263,7 @@ final class RowGroupReader {
             if (selectedCount == 0) {
                 return batch;
             }
-            for (int columnIndex = 0; columnIndex < batch.getVectors().size(); columnIndex++) {
-                decodeColumn(columnIndex);
-            }
+            MissingBytesException.runSteps(0, batch.getVectors().size(), this::decodeColumn);
             if (selectedCount < batchEndRow - batchStartRow) {
                 batch.retainRows(selectedRows, selectedCount);
             } else if (bitmap != null) {

@@ -278,7 +278,16 @@ final class ScanExecution {
     }
 
     private void runTimeSlice(ScanTask task, int maxPageBytes, TaskRun run) {
-        if (remoteRows == null) {
+        CompletableFuture<?> fetch = task.takePendingFetch();
+        if (fetch != null) {
+            run.cancelSlice = () -> true;
+            // The task itself reports a failed fetch.
+            var _ = fetch.whenComplete((_, _) -> environment.scheduler().execute(() -> {
+                if (!run.result.isDone()) {
+                    submitTimeSlice(task, maxPageBytes, run);
+                }
+            }));
+        } else if (remoteRows == null) {
             submitTimeSlice(task, maxPageBytes, run);
         } else {
             Futures.addCallback(

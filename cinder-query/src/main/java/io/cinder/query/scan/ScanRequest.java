@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.KeyBucket;
+import io.cinder.protocol.metadata.RemoteRange;
 import io.cinder.protocol.metadata.ViewSnapshot;
 import io.cinder.protocol.rpc.Message;
 import io.cinder.protocol.rpc.Request;
@@ -32,15 +33,17 @@ public sealed interface ScanRequest extends Message {
     /// @param viewSnapshot null unless the tablet belongs to a materialized view, whose buffered deltas are read
     ///     too
     /// @param keyBucket the keys to read from a key tablet; null for other tables
+    /// @param remoteRanges those of the tablet with any of these versions
     record TabletVersion(
             TabletId tabletId,
             long version,
             boolean excludesOwnBucket,
             long[] versionBounds,
             @Nullable ViewSnapshot viewSnapshot,
-            @Nullable KeyBucket keyBucket) {
+            @Nullable KeyBucket keyBucket,
+            List<RemoteRange> remoteRanges) {
         public TabletVersion(TabletId tabletId, long version, boolean excludesOwnBucket) {
-            this(tabletId, version, excludesOwnBucket, new long[0], null, null);
+            this(tabletId, version, excludesOwnBucket, new long[0], null, null, List.of());
         }
 
         public long getFirstVersion() {

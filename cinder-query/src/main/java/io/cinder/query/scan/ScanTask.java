@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -38,6 +39,7 @@ final class ScanTask {
     private final StepProfile profile;
     private final TimeSlice timeSlice;
     private final Supplier<Operator> operator;
+    private final PlanNode fragment;
     private Iterator<BatchCodec.Part> parts = Collections.emptyIterator();
     private RowGroupQueue.Cursor cursor;
     private boolean isFinished;
@@ -48,6 +50,7 @@ final class ScanTask {
             @Nullable RemoteRows remoteRows,
             ExecutionContext context,
             LongSupplier nanoClock) {
+        this.fragment = fragment;
         this.remoteRows = remoteRows;
         this.rowGroups = rowGroups;
         this.nanoClock = nanoClock;
@@ -61,6 +64,12 @@ final class ScanTask {
     /// Returns the workers for its next time slice.
     Workers getWorkers() {
         return cursor.getWorkers();
+    }
+
+    /// Returns the fetch of remote bytes for which its next time slice must wait, or null.
+    @Nullable
+    CompletableFuture<?> takePendingFetch() {
+        return cursor.takePendingFetch();
     }
 
     boolean isFinished() {
@@ -103,6 +112,11 @@ final class ScanTask {
         }
         if (!(source instanceof PlanNode.CachedTopGroups top)) {
             var scan = (PlanNode.TabletScan) source;
+            if (rowGroups.hasRemoteFiles()) {
+                boolean mayEndEarly = cursor.getTopValueFilter() != null
+                        || fragment.listSteps().stream().anyMatch(PlanNode.Limit.class::isInstance);
+                return new RemoteScanOperator(scan, cursor, context, mayEndEarly);
+            }
             var stored = new TabletScanOperator(scan, cursor, context);
             Queue<BufferSnapshot> buffers = rowGroups.getViewBuffers();
             return buffers.isEmpty()

@@ -52,7 +52,7 @@ final class TabletScanOperator implements Operator {
                 if (rowGroup == null) {
                     return cursor.moveToNextDisk() ? endTimeSlice() : null;
                 }
-                batches = reader.openRowGroup(rowGroup);
+                batches = reader.openRowGroup(rowGroup, 0);
             } else if (batch.getRowCount() > 0 || context.timeSlice().isExpired()) {
                 return batch;
             }

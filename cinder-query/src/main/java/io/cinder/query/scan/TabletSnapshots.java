@@ -68,8 +68,8 @@ final class TabletSnapshots {
         if (isClosed) {
             return CompletableFuture.allOf();
         }
-        CompletableFuture<TabletSnapshot> read =
-                replicas.openSnapshot(tablet.tabletId(), tablet.getFirstVersion(), tablet.version(), timeout);
+        CompletableFuture<TabletSnapshot> read = replicas.openSnapshot(
+                tablet.tabletId(), tablet.remoteRanges(), tablet.getFirstVersion(), tablet.version(), timeout);
         if (!read.isDone()) {
             waitingReads.add(read);
         }

@@ -40,6 +40,11 @@ public record BackupExecutor(FileSource.Factory sources, PropertyCipher cipher)
     private static final Pattern PATH =
             Pattern.compile("(/(?!\\.\\.?(/|$))[^/*?\\[\\]{}\\\\\\p{Cntrl}]{1,255}+){1,32}+");
 
+    /// Returns whether `path` starts with a slash, and is one that a listing takes literally.
+    public static boolean isPlainPath(String path) {
+        return PATH.matcher(path).matches();
+    }
+
     @Override
     public StatementResult executeStatement(BackupStatement statement, StatementContext context) {
         context.getAccount().checkClusterAdministrator();
@@ -88,7 +93,7 @@ public record BackupExecutor(FileSource.Factory sources, PropertyCipher cipher)
         String location = CharMatcher.is('/').trimTrailingFrom(statement.location());
         String prefix = statement.isLocal() ? "file://" : "s3:/";
         if (!location.startsWith(prefix)
-                || !PATH.matcher(location.substring(prefix.length())).matches()
+                || !isPlainPath(location.substring(prefix.length()))
                 || statement.isLocal() != statement.properties().isEmpty()) {
             throw new CinderException(
                     ErrorCode.INVALID_ARGUMENT,

@@ -77,6 +77,12 @@ public final class NodeOptions extends ServerOptions {
             description = "What this node receives to rebuild, move and repair replicas. Default: ${DEFAULT-VALUE}.")
     private int repairReceiveMbPerSecond = (int) (RepairConfig.DEFAULT.receiveBytesPerSecond() / BYTES_PER_MB);
 
+    @Option(
+            names = "--remote-cache-mb",
+            paramLabel = "MB",
+            description = "Space in the data directory for cached rows of object stores. Default: a tenth of its disk.")
+    private int remoteCacheMb = -1;
+
     public NodeOptions() {
         super(/* httpPort= */ 8040, /* internalPort= */ 9060);
     }
@@ -84,6 +90,11 @@ public final class NodeOptions extends ServerOptions {
     public RepairConfig getRepairConfig() {
         return RepairConfig.DEFAULT.withBandwidth(
                 repairSendMbPerSecond * BYTES_PER_MB, repairReceiveMbPerSecond * BYTES_PER_MB);
+    }
+
+    /// Returns a negative number for the default.
+    public long getRemoteCacheBytes() {
+        return remoteCacheMb * BYTES_PER_MB;
     }
 
     public String getRack() {

@@ -21,7 +21,9 @@ import io.cinder.sql.statement.QualifiedName;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,15 +37,27 @@ record TablePurger(NodeContext node, StatementContext context) {
         context.getAccount().checkPrivilege(Privilege.ADMIN, databaseName, name.name());
         Catalog catalog = context.readCatalog();
         List<TableId> tableIds = listTableIds(catalog, databaseName, name.name());
+        var inheritedFileCount = new AtomicInteger();
         List<TransactionId> openIds = tableIds.stream()
-                .flatMap(tableId -> runStep(tableId, TablePurge::purgeTable).stream())
+                .flatMap(tableId -> runStep(
+                        tableId,
+                        purge -> purge.purgeTable()
+                                .whenComplete((_, _) -> inheritedFileCount.addAndGet(purge.getInheritedFileCount())))
+                        .stream())
                 .toList();
         var request = new RejectedRowLog.DeleteAttempts(databaseName, name.name(), tableIds);
         runStep(tableIds.getFirst(), purge -> purge.callAllNodes(request));
         LOG.info("user={} purged table={}.{}", context.getAccount().name(), databaseName, name.name());
         String openLoads =
                 openIds.isEmpty() ? "" : "The rows of running or prepared loads were not erased: txnIds=" + openIds;
-        return new StatementResult.Done(0, (openLoads + " " + describeBackups(tableIds)).strip());
+        String inheritedFiles = inheritedFileCount.get() == 0
+                ? ""
+                : "The remote files from before a recovery were not erased: fileCount=" + inheritedFileCount;
+        return new StatementResult.Done(
+                0,
+                Stream.of(openLoads, describeBackups(tableIds), inheritedFiles)
+                        .filter(part -> !part.isEmpty())
+                        .collect(Collectors.joining(" ")));
     }
 
     /// A cancelled backup has left files too, and a restored table has the snapshot from which it came.

@@ -182,7 +182,7 @@ public final class DdlExecutor implements StatementExecutor<DdlStatement> {
             Feature.PARTITION_LIVE_NUMBER.checkEnabled(context.readCatalog().featureLevel());
         }
         int replicaCount = TableProperties.removeReplicaCount(properties).orElse(0);
-        TableProperties.normalizeChanges(properties);
+        TableProperties.normalizeChanges(properties, context.readCatalog().featureLevel());
         return new SetTableProperties(
                 requestId, context.readTable(statement.table()).id(), properties, replicaCount);
     }

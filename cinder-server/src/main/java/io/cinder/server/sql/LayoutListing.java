@@ -16,6 +16,7 @@ import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
 import io.cinder.protocol.metadata.ReadTabletSizes;
+import io.cinder.protocol.metadata.RemoteRange;
 import io.cinder.protocol.metadata.StoredVersions;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.metadata.TabletDescriptor;
@@ -89,6 +90,9 @@ final class LayoutListing {
                         DataType.BIGINT,
                         partition -> sumSizes(partition.descriptor().listAllTablets()))
                 .addNumber("LookupTablets", LayoutListing::countLookupTablets)
+                .addNumber(
+                        "RemoteDataSize",
+                        partition -> sumRemoteSizes(partition.descriptor().listAllTablets()))
                 .createResult(table.partitions().values(), filter);
     }
 
@@ -105,6 +109,10 @@ final class LayoutListing {
                         tablet -> formatNodeNames(tablet.descriptor().replicaNodeIds(), metadata))
                 .addColumn("DataSize", DataType.BIGINT, tablet -> sumSizes(List.of(tablet.descriptor())))
                 .addText("Kind", Tablet::kind)
+                .addNumber("RemoteDataSize", tablet -> sumRemoteSizes(List.of(tablet.descriptor())))
+                .addNumber(
+                        "RemoteVersion",
+                        tablet -> RemoteRange.getLastVersion(tablet.descriptor().remoteRanges()))
                 .streamResult(tablets, tabletCount, filter);
     }
 
@@ -131,6 +139,12 @@ final class LayoutListing {
         int count = StoredVersions.locateSnapshot(partition.descriptor(), partition.tabletVersions())
                 .countTabletsPerKey();
         return partition.hasSharedTablets() ? count : Math.min(count, 1);
+    }
+
+    private static long sumRemoteSizes(Iterable<TabletDescriptor> tablets) {
+        return Streams.stream(tablets)
+                .mapToLong(tablet -> RemoteRange.sumSizeBytes(tablet.remoteRanges()))
+                .sum();
     }
 
     private long sumSizes(Iterable<TabletDescriptor> tablets) {

@@ -14,6 +14,7 @@ import io.cinder.protocol.metadata.ColumnOrder;
 import io.cinder.protocol.metadata.PartitionLiveNumber;
 import io.cinder.protocol.metadata.PartitionTtl;
 import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.protocol.tiering.StoragePolicy;
 import io.cinder.sql.statement.CreateTableFormatter;
 import io.cinder.sql.statement.DdlStatement;
 import java.time.DateTimeException;
@@ -39,6 +40,7 @@ public final class TableProperties {
             TableDefinition.LABEL_RETENTION_PROPERTY,
             PartitionLiveNumber.PROPERTY,
             PartitionTtl.PROPERTY,
+            StoragePolicy.PROPERTY,
             ColumnOrder.PROPERTY);
 
     private static final List<String> STORED_KEYS = List.of(
@@ -47,7 +49,8 @@ public final class TableProperties {
             TableDefinition.LABEL_RETENTION_PROPERTY,
             TableDefinition.SHARED_TABLETS_PROPERTY,
             PartitionLiveNumber.PROPERTY,
-            PartitionTtl.PROPERTY);
+            PartitionTtl.PROPERTY,
+            StoragePolicy.PROPERTY);
 
     private TableProperties() {}
 
@@ -74,6 +77,8 @@ public final class TableProperties {
             Feature.NESTED_TYPES.checkEnabled(featureLevel);
             NestedColumnRules.checkSchema(statement.schema());
         }
+        properties.remove(StoragePolicy.PROPERTY, "");
+        checkStoragePolicy(properties, featureLevel);
         checkDistribution(statement.schema(), properties);
         checkFlags(properties);
         if (properties.containsKey(PartitionLiveNumber.PROPERTY)) {
@@ -86,7 +91,8 @@ public final class TableProperties {
     }
 
     /// Checks the properties of `ALTER TABLE ... SET`, and converts them to their stored form.
-    static void normalizeChanges(Map<String, String> changes) {
+    static void normalizeChanges(Map<String, String> changes, int featureLevel) {
+        checkStoragePolicy(changes, featureLevel);
         changes.replace(PartitionLiveNumber.PROPERTY, PartitionLiveNumber.UNLIMITED, "");
         changes.computeIfPresent(ColumnOrder.PROPERTY, (key, value) -> {
             OptionReader.checkOption(
@@ -103,6 +109,12 @@ public final class TableProperties {
             }
         }
         checkFlags(Maps.filterValues(changes, value -> !value.isEmpty()));
+    }
+
+    private static void checkStoragePolicy(Map<String, String> properties, int featureLevel) {
+        if (properties.containsKey(StoragePolicy.PROPERTY)) {
+            Feature.REMOTE_STORAGE.checkEnabled(featureLevel);
+        }
     }
 
     private static void checkFlags(Map<String, String> properties) {

@@ -48,7 +48,14 @@ record ClusterSettings(
                 node.load(),
                 new FileTaskConfig(tasks.slotCount(), tasks.chunkBytes(), tasks.bufferBytes(), minRunBytes),
                 node.routineLoads(),
-                node.query());
+                node.query(),
+                node.remoteCacheBytes());
+        return new ClusterSettings(coordinatorCount, nodeCount, rackCount, coordinator, consensus, newNode);
+    }
+
+    ClusterSettings withRemoteCacheBytes(long cacheBytes) {
+        var newNode = new NodeConfig(
+                node.storage(), node.load(), node.fileTasks(), node.routineLoads(), node.query(), cacheBytes);
         return new ClusterSettings(coordinatorCount, nodeCount, rackCount, coordinator, consensus, newNode);
     }
 
@@ -85,7 +92,8 @@ record ClusterSettings(
                         /* bufferBytes= */ 256 << random.nextInt(6),
                         /* minRunBytes= */ 256),
                 ROUTINE_LOADS,
-                drawQueryConfig(random));
+                drawQueryConfig(random),
+                /* remoteCacheBytes= */ 0);
     }
 
     private static QueryConfig drawQueryConfig(RandomGenerator random) {

@@ -28,8 +28,8 @@ public final class ScaledMachine {
     /// Returns three coordinators without costs, and three such nodes.
     public static SimulatedCluster createCluster(Simulation simulation) {
         NodeConfig unused = ClusterSettings.drawSettings(simulation.getRandom()).node();
-        var node =
-                new NodeConfig(scaleStorage(), scaleLoads(), unused.fileTasks(), unused.routineLoads(), unused.query());
+        var node = new NodeConfig(
+                scaleStorage(), scaleLoads(), unused.fileTasks(), unused.routineLoads(), unused.query(), 0);
         var cluster = new SimulatedCluster(
                 simulation, new ClusterSettings(3, 3, 3, CoordinatorConfig.DEFAULT, ConsensusConfig.DEFAULT, node));
         for (SimulatedNode simulated : cluster.getNodes()) {

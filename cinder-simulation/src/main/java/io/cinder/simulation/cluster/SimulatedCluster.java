@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /// The processes of one seed: coordinators, nodes, and an administrator's client that only network faults affect.
@@ -28,6 +29,7 @@ public final class SimulatedCluster {
     private final List<SimulatedCoordinator> coordinators = new ArrayList<>();
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final SimulatedFileStore fileStore;
+    private final SimulatedObjectStore objectStore;
     private final SimulatedProcess clientProcess;
     private final CoordinatorClient coordinatorClient;
 
@@ -49,6 +51,14 @@ public final class SimulatedCluster {
                         .withTabletTarget(/* targetTabletBytes= */ 120, Duration.ZERO));
     }
 
+    /// Returns a cluster whose caches of remote files hold nothing, a few chunks, or everything.
+    public static SimulatedCluster forTiering(Simulation simulation) {
+        RandomGenerator random = simulation.getRandom();
+        ClusterSettings settings =
+                ClusterSettings.drawSettings(random).withRemoteCacheBytes(random.nextInt(3) << random.nextInt(8, 24));
+        return new SimulatedCluster(simulation, random.nextBoolean() ? settings.withRewrites() : settings);
+    }
+
     /// @param writesRuns whether file loads into shared tablets write all their rows as runs, or stage them all
     public static SimulatedCluster forFileLoads(Simulation simulation, boolean writesRuns) {
         return new SimulatedCluster(
@@ -61,6 +71,7 @@ public final class SimulatedCluster {
         this.settings = settings;
         this.fileStore = new SimulatedFileStore(simulation.getRandom());
 
+        this.objectStore = new SimulatedObjectStore(simulation.getRandom());
         var addressesByName = new LinkedHashMap<String, Address>();
         for (int number = 1; number <= settings.coordinatorCount(); number++) {
             SimulatedProcess process = simulation.addProcess("coordinator-" + number);
@@ -74,7 +85,8 @@ public final class SimulatedCluster {
                     settings,
                     addresses,
                     "rack-" + number % settings.rackCount(),
-                    fileStore));
+                    fileStore,
+                    objectStore));
         }
         clientProcess = simulation.addProcess("client");
         coordinatorClient =
@@ -101,6 +113,10 @@ public final class SimulatedCluster {
 
     public SimulatedFileStore getFileStore() {
         return fileStore;
+    }
+
+    public SimulatedObjectStore getObjectStore() {
+        return objectStore;
     }
 
     public List<SimulatedCoordinator> getCoordinators() {

@@ -35,6 +35,7 @@ public final class SimulatedNode extends SimulatedServer {
     private final String rack;
 
     private final FileSource fileStore;
+    private final SimulatedObjectStore objectStore;
     private PrometheusRegistry registry = new PrometheusRegistry();
     private @Nullable Function<Environment, EventLog> eventLogFactory;
     private @Nullable NodeServices services;
@@ -45,12 +46,14 @@ public final class SimulatedNode extends SimulatedServer {
             ClusterSettings settings,
             List<Address> coordinatorAddresses,
             String rack,
-            FileSource fileStore) {
+            FileSource fileStore,
+            SimulatedObjectStore objectStore) {
         super(process);
         this.settings = settings;
         this.coordinatorAddresses = coordinatorAddresses;
         this.rack = rack;
         this.fileStore = fileStore;
+        this.objectStore = objectStore;
     }
 
     /// Returns the services if the process runs and has become ready. It may be paused.
@@ -124,7 +127,9 @@ public final class SimulatedNode extends SimulatedServer {
                 QueryLoop.shareMainLoop(context),
                 List.of(StorageDevice.of(context.environment())),
                 settings.node(),
-                _ -> fileStore,
+                properties -> "simulated".equals(properties.get("s3.endpoint"))
+                        ? objectStore.openClient(context.clusterEpoch())
+                        : fileStore,
                 _ -> requireNonNull(eventLogFactory).apply(context.environment()),
                 registry,
                 cause -> handleTermination(context, cause));

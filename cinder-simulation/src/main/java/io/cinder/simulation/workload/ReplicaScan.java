@@ -6,11 +6,11 @@ import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.Column;
+import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.server.NodeServices;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.ColumnChunk;
@@ -29,16 +29,20 @@ final class ReplicaScan {
     ///
     /// @param delay how long the snapshot stays open before it is read, while compaction may replace its segments
     static CompletableFuture<ListMultimap<Long, Payload.Row>> scanReplica(
-            NodeServices node, int clusterEpoch, TabletId tabletId, long firstVersion, long version, Duration delay) {
+            NodeServices node,
+            int clusterEpoch,
+            TabletDescriptor tablet,
+            long firstVersion,
+            long version,
+            Duration delay) {
         // The scan service makes this check for queries.
         if (node.context().clusterEpoch() != clusterEpoch) {
             return CompletableFuture.failedFuture(new CinderException(
                     ErrorCode.VERSION_NOT_AVAILABLE, "The node is not in clusterEpoch=" + clusterEpoch));
         }
         Environment environment = node.context().environment();
-        return node.storage()
-                .getReplicaReader()
-                .openSnapshot(tabletId, firstVersion, version, TableRead.STEP_TIMEOUT)
+        return node.tablets()
+                .openSnapshot(tablet.id(), tablet.remoteRanges(), firstVersion, version, TableRead.STEP_TIMEOUT)
                 .thenCompose(snapshot -> Futures.completeAfter(environment.scheduler(), delay)
                         .thenCompose(_ -> environment.workers().submit(WorkClass.QUERY, () -> readRows(snapshot))));
     }

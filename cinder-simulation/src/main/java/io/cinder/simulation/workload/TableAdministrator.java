@@ -21,6 +21,7 @@ import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ReadSnapshot;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.tiering.StoragePolicy;
 import io.cinder.protocol.transaction.GetLabelState;
 import io.cinder.protocol.transaction.LabelState;
 import io.cinder.simulation.cluster.SimulatedCluster;
@@ -31,11 +32,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /// Issues the DDL of a run. One table never loses rows, so that its checks are exact. The other is truncated, loses
 /// partitions, and is replaced by a new one, always with `FORCE`.
@@ -60,6 +63,7 @@ final class TableAdministrator {
 
     private final Set<TableId> tableIdsWithAddedColumn = new HashSet<>();
     private int createdTableCount;
+    private @Nullable String storagePolicy;
 
     TableAdministrator(SimulatedCluster cluster) {
         this(cluster, /* sharesAllTablets= */ false);
@@ -69,6 +73,11 @@ final class TableAdministrator {
         this.sharesAllTablets = sharesAllTablets;
         this.cluster = cluster;
         this.random = cluster.getSimulation().getRandom();
+    }
+
+    /// Applies to the tables without a key that it creates from now on.
+    void setStoragePolicy(String name) {
+        storagePolicy = name;
     }
 
     /// Returns the unaltered table, then the altered one.
@@ -193,17 +202,21 @@ final class TableAdministrator {
         return cluster.callLeader(new CreateTable(
                         cluster.createRequestId(),
                         Workload.DATABASE,
-                        new TableDefinition(
-                                name,
-                                schema,
-                                REPLICA_COUNT,
-                                Map.of(
-                                        TableDefinition.SHARED_TABLETS_PROPERTY,
-                                        String.valueOf(
-                                                (random.nextBoolean() || sharesAllTablets) && !schema.isKeyTable()))),
+                        new TableDefinition(name, schema, REPLICA_COUNT, drawProperties(schema)),
                         false))
                 .thenCompose(_ -> readCatalog())
                 .thenApply(catalog -> catalog.getTable(Workload.DATABASE, name));
+    }
+
+    private Map<String, String> drawProperties(TableSchema schema) {
+        Map<String, String> properties = new TreeMap<>();
+        properties.put(
+                TableDefinition.SHARED_TABLETS_PROPERTY,
+                String.valueOf((random.nextBoolean() || sharesAllTablets) && !schema.isKeyTable()));
+        if (storagePolicy != null && !schema.isKeyTable()) {
+            properties.put(StoragePolicy.PROPERTY, storagePolicy);
+        }
+        return properties;
     }
 
     CompletableFuture<Catalog> readCatalog() {

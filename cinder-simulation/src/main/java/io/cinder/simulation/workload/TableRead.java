@@ -185,7 +185,7 @@ final class TableRead {
         continueWith(
                 cluster.getNode(nodeId)
                         .submitRequest(node ->
-                                ReplicaScan.scanReplica(node, clusterEpoch, tablet.id(), firstVersion, version, delay)),
+                                ReplicaScan.scanReplica(node, clusterEpoch, tablet, firstVersion, version, delay)),
                 tabletRows -> continueWith(prerequisite, _ -> {
                     LOG.debug(
                             "Read tabletId={} version={} on nodeId={}: rowCount={}",

@@ -60,6 +60,7 @@ public final class Workload {
     private Optional<ReceiptClient> receipts = Optional.empty();
     private Optional<KeyTableClient> keyChanges = Optional.empty();
     private Optional<KeyCounterClient> keyCounters = Optional.empty();
+    private Optional<TieringClient> tiering = Optional.empty();
     private int stopCount;
     private int runningOperationCount;
     private int labelCount;
@@ -86,6 +87,12 @@ public final class Workload {
         this.usesTwoPhases = random.nextInt(3) == 0;
         this.fileLoads = random.nextInt(3) == 0 ? Optional.of(new FileLoadClient(cluster)) : Optional.empty();
         this.topic = random.nextInt(4) == 0 ? Optional.of(RoutineLoadClient.connectNodes(cluster)) : Optional.empty();
+    }
+
+    /// Makes the rows of the tables from [#createTables] move to an object store.
+    public void createStoragePolicy() {
+        tiering = Optional.of(new TieringClient(cluster));
+        administrator.setStoragePolicy(TieringClient.POLICY);
     }
 
     public void createTables() {
@@ -128,6 +135,7 @@ public final class Workload {
             repeatOperation(800, this::loadInTwoPhases);
         }
         repeatOperation(10_000, administrator::runRandomStatement);
+        tiering.ifPresent(client -> repeatOperation(3_000, client::changeFaults));
         catalogChanges.ifPresent(client -> repeatOperation(600, client::runRandomStep));
         receipts.ifPresent(client -> {
             repeatOperation(600, client::writeRandomPayload);
@@ -171,6 +179,7 @@ public final class Workload {
     public void stopClients() {
         stopCount++;
         routineLoad.ifPresent(RoutineLoadClient::endOutage);
+        tiering.ifPresent(TieringClient::endFaults);
     }
 
     /// Continues with what a recovery of the coordinators kept. Gateways then repeat payloads that it may have lost.
@@ -198,6 +207,14 @@ public final class Workload {
         return corrections
                 .flatMap(CorrectionClient::findUnerasedRows)
                 .or(() -> keyChanges.flatMap(KeyTableClient::purgeAndReadAllReplicas));
+    }
+
+    public Optional<String> findUnmovedRows() {
+        return tiering.flatMap(TieringClient::findLocalVersions);
+    }
+
+    public Optional<String> findRemainingObject() {
+        return tiering.flatMap(TieringClient::findRemainingObject);
     }
 
     public Optional<String> findIncompleteView() {

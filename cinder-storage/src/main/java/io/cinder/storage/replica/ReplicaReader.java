@@ -1,11 +1,15 @@
 package io.cinder.storage.replica;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
+import io.cinder.protocol.metadata.RemoteRange;
 import io.cinder.protocol.metadata.ViewSnapshot;
 import io.cinder.storage.view.BufferSnapshot;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /// Opens snapshots of this node's replicas. All calls and completions are on the event loop.
@@ -22,6 +26,14 @@ public interface ReplicaReader {
     /// `VERSION_NOT_AVAILABLE` if the replica has discarded `firstVersion` after a rewrite.
     CompletableFuture<TabletSnapshot> openSnapshot(
             TabletId tabletId, long firstVersion, long version, Duration timeout);
+
+    /// Like the other overloads, and takes the versions of `remoteRanges` from their object stores. If that is all
+    /// of them, the node needs no replica.
+    default CompletableFuture<TabletSnapshot> openSnapshot(
+            TabletId tabletId, List<RemoteRange> remoteRanges, long firstVersion, long version, Duration timeout) {
+        checkArgument(remoteRanges.isEmpty(), "This reader has no object stores");
+        return openSnapshot(tabletId, firstVersion, version, timeout);
+    }
 
     /// Like [#openSnapshot], for the deltas that the replica of a materialized view has in memory.
     default CompletableFuture<BufferSnapshot> openViewBuffer(

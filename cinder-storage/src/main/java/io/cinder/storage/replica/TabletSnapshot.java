@@ -31,6 +31,9 @@ public interface TabletSnapshot extends AutoCloseable {
         return openSegments(ranges, addBytes);
     }
 
+    /// Opens the indexes of the snapshot's remote files. It blocks, or throws like any read of such a file.
+    default void openRemoteIndexes() {}
+
     /// Returns the workers of the disk with its oldest rowset. In these, a read that hangs delays no other disk.
     Optional<Workers> findWorkers();
 

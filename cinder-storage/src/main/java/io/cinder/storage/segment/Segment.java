@@ -13,6 +13,7 @@ import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.core.schema.Values;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -51,6 +52,30 @@ public final class Segment {
     /// Reads and verifies the footer.
     public static Segment open(SegmentSource source) {
         return new Segment(source, SegmentFooter.read(source), null, null);
+    }
+
+    /// Like [#open], without reading `source`.
+    ///
+    /// @param footerBytes the result of [#readFooterBytes]
+    public static Segment openWithFooter(SegmentSource source, ByteBuffer footerBytes) {
+        return new Segment(source, SegmentFooter.read(SegmentSource.of(footerBytes)), null, null);
+    }
+
+    /// Returns a copy of the footer and the trailer with which `source` ends, without verifying them.
+    public static byte[] readFooterBytes(SegmentSource source) {
+        ByteBuffer trailer = source.readRange(source.getSizeBytes() - SegmentFormat.TRAILER_BYTES, Integer.BYTES);
+        byte[] bytes = new byte[trailer.order(ByteOrder.LITTLE_ENDIAN).getInt() + SegmentFormat.TRAILER_BYTES];
+        source.readRange(source.getSizeBytes() - bytes.length, bytes.length).get(bytes);
+        return bytes;
+    }
+
+    public SegmentSource getSource() {
+        return source;
+    }
+
+    /// Returns null for a merged segment, and for a load segment that is not bound.
+    public @Nullable SegmentVersion getBinding() {
+        return binding;
     }
 
     /// Returns the size of the block that begins at `start`, in a sequence that ends at `end`.

@@ -37,6 +37,9 @@ public final class PooledWorkers implements Workers, AutoCloseable {
     /// At 200 µs for a read, they look up 80,000 keys a second whose pages are not cached.
     private static final int KEY_INDEX_THREAD_COUNT = 16;
 
+    /// At 30 ms for a request, they read 2,000 column chunks a second.
+    private static final int REMOTE_IO_THREAD_COUNT = 64;
+
     private static final long IDLE_TIMEOUT_SECONDS = 60;
 
     /// The threads that a pool can have beside its own, per processor.
@@ -145,6 +148,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
             case LOG_IO -> LOG_IO_THREAD_COUNT;
             case KEY_INDEX -> Math.max(KEY_INDEX_THREAD_COUNT, processorCount);
             case VIEW -> 1;
+            case REMOTE_IO -> REMOTE_IO_THREAD_COUNT;
             case LOAD, DISK_LOAD, QUERY, BULK -> Math.max(2, processorCount);
             // Half of the processors stay free for the work on which a client waits.
             case BACKLOG, DISK_BACKLOG, BACKGROUND, COPY, BULK_IO -> Math.max(2, processorCount / 2);
@@ -236,8 +240,8 @@ public final class PooledWorkers implements Workers, AutoCloseable {
         ThreadFactory threads = Thread.ofPlatform().daemon().name(namePrefix, 1).factory();
         int niceIncrement = switch (workClass) {
             case LOG_IO, LOAD, DISK_LOAD, VIEW -> 0;
-            case QUERY, BACKGROUND, COPY, KEY_INDEX, BULK_IO -> ThreadPriority.QUERY_NICE_INCREMENT;
             case BACKLOG, DISK_BACKLOG, BULK -> ThreadPriority.BULK_NICE_INCREMENT;
+            case QUERY, BACKGROUND, COPY, KEY_INDEX, BULK_IO, REMOTE_IO -> ThreadPriority.QUERY_NICE_INCREMENT;
         };
         if (niceIncrement == 0) {
             return threads;

@@ -1,0 +1,5 @@
+/// The statements about resources and storage policies.
+@NullMarked
+package io.cinder.server.tiering;
+
+import org.jspecify.annotations.NullMarked;
