@@ -106,8 +106,14 @@ final class LeaderTerm {
         this.batcher = new CommandBatcher(environment, log, state.processor(), this::countRunningPushes);
         this.heartbeats = new HeartbeatTracker(state.nodes());
         this.slowNodes = new SlowNodeTracker(state.nodes(), heartbeats);
+        this.silentNodes = new SilentNodeTracker(state.nodes(), heartbeats);
         this.context = new LeaderContext(
-                environment, rpc, batcher, new YieldingExecutor(environment.scheduler()), slowNodes::getSlowNodes);
+                environment,
+                rpc,
+                batcher,
+                new YieldingExecutor(environment.scheduler()),
+                slowNodes::getSlowNodes,
+                silentNodes::getNodeIds);
         this.reservations = new ReservationService(
                 environment.scheduler(), batcher, state.transactionCommands(), state.transactions());
         this.pushes = new PushRequestService(
@@ -120,7 +126,7 @@ final class LeaderTerm {
                 config.maxPushMessagesPerSecond());
         this.preparedParts = new PreparedPartRepairer(
                 environment.scheduler(), rpc, state.nodes(), state.tablets(), state.transactions(), heartbeats);
-        this.silentNodes = new SilentNodeTracker(state.nodes(), heartbeats);
+
         this.statusReporter = new StatusReporter(
                 state.nodes(), state.catalog(), state.tablets(), heartbeats, this::assessReplicas, context);
         this.usage = new UsageTracker(state.tablets());

@@ -100,14 +100,14 @@ class ViewFlushTest {
     }
 
     @Test
-    void asksOtherBufferAndThenBaseRowsWhileAttemptsAreLate() {
+    void asksOnlyOtherBufferWhileAttemptIsLate() {
         closeGeneration(0);
 
-        cluster.advanceSeconds(6);
+        cluster.advanceSeconds(10);
 
         assertThat(listRequests(0))
                 .extracting(asked -> asked.request().baseRows() != null)
-                .containsExactly(false, false, true);
+                .containsExactly(false, false);
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.machine.LeaderContext;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.core.id.NodeId;
@@ -22,18 +23,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/// Moves the buffering of view tablets away from dead and slow nodes, and out of a common rack.
+/// Moves the buffering of view tablets away from silent and slow nodes, and out of a common rack.
 ///
 /// A handover costs a flush of the partition, and the new replica has to summarize its rankings again. So it needs a
 /// strictly better pair of replicas, and nothing moves back because a node has recovered.
 final class BufferingPlanner {
     /// A node is slow if its slowdown has this value at two consecutive checks.
-    private static final double MIN_SLOWDOWN = 2;
+    private static final double MIN_SLOWDOWN = 3;
 
     private static final Duration SLOWDOWN_CHECK_INTERVAL = Duration.ofSeconds(3);
 
@@ -43,16 +43,22 @@ final class BufferingPlanner {
     private static final int MAX_VISITED_TABLET_COUNT = 2_000;
 
     private final NodeRegistry nodes;
-    private final ToDoubleFunction<NodeId> getSlowdown;
+    private final LeaderContext term;
     private final Map<NodeId, Long> slowUntilMillis = new HashMap<>();
     private final Set<PartitionId> checkedPartitionIds = new HashSet<>();
     private Set<NodeId> suspectedIds = Set.of();
+    private Set<NodeId> silentIds = Set.of();
     private long nextCheckMillis;
     private long checkedNodesVersion;
 
-    BufferingPlanner(NodeRegistry nodes, ToDoubleFunction<NodeId> getSlowdown) {
+    BufferingPlanner(NodeRegistry nodes, LeaderContext term) {
         this.nodes = nodes;
-        this.getSlowdown = getSlowdown;
+        this.term = term;
+    }
+
+    /// A node counts as dead only after ten seconds of silence, in which the memory of all other replicas fills.
+    boolean isResponsive(NodeId nodeId) {
+        return nodes.getNode(nodeId).isAlive() && !silentIds.contains(nodeId);
     }
 
     boolean isSlow(NodeId nodeId) {
@@ -61,7 +67,11 @@ final class BufferingPlanner {
 
     /// Returns the commands for the partitions that no pass has seen since the last change of a node.
     List<Command<?>> planHandovers(Collection<ViewGenerations.Buffered> partitions, long logTimeMillis) {
-        if (logTimeMillis >= nextCheckMillis || nodes.getVersion() != checkedNodesVersion) {
+        Set<NodeId> earlierSilentIds = silentIds;
+        silentIds = Set.copyOf(term.silentNodeIds().get());
+        if (logTimeMillis >= nextCheckMillis
+                || nodes.getVersion() != checkedNodesVersion
+                || !silentIds.equals(earlierSilentIds)) {
             checkedNodesVersion = nodes.getVersion();
             checkedPartitionIds.clear();
         }
@@ -93,7 +103,7 @@ final class BufferingPlanner {
         nextCheckMillis = logTimeMillis + SLOWDOWN_CHECK_INTERVAL.toMillis();
         Set<NodeId> currentIds = nodes.getNodes().stream()
                 .map(NodeRecord::getId)
-                .filter(nodeId -> getSlowdown.applyAsDouble(nodeId) >= MIN_SLOWDOWN)
+                .filter(nodeId -> term.getSlowdown(nodeId) >= MIN_SLOWDOWN)
                 .collect(Collectors.toSet());
         Sets.intersection(currentIds, suspectedIds)
                 .forEach(nodeId -> slowUntilMillis.put(nodeId, logTimeMillis + SLOW_DURATION.toMillis()));
@@ -124,7 +134,7 @@ final class BufferingPlanner {
                                 .count()));
     }
 
-    /// A dead node outweighs all else, and a common rack outweighs two slow nodes.
+    /// A silent node outweighs all else, and a common rack outweighs two slow nodes.
     private int computeCost(List<NodeId> pair) {
         List<NodeRecord> records = Lists.transform(pair, nodes::getNode);
         int cost = records.getFirst()
@@ -134,7 +144,7 @@ final class BufferingPlanner {
                 ? 3
                 : 0;
         for (NodeRecord node : records) {
-            cost += !node.isAlive() ? 6 : isSlow(node.getId()) ? 1 : 0;
+            cost += !isResponsive(node.getId()) ? 6 : isSlow(node.getId()) ? 1 : 0;
         }
         return cost;
     }

@@ -21,6 +21,7 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.rpc.Rpc;
+import io.cinder.protocol.view.CancelViewFlush;
 import io.cinder.protocol.view.CloseViewGeneration;
 import io.cinder.protocol.view.RunViewFlush;
 import io.cinder.protocol.view.ViewFlush;
@@ -37,6 +38,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -56,18 +59,18 @@ public final class ViewFlushPlanner implements LeaderTask {
     private static final Duration MAX_GENERATION_AGE = Duration.ofMinutes(1);
 
     /// An attempt is late after this and [#DELAY_PER_ROW] for each of its base rows.
-    private static final Duration MIN_HEDGE_DELAY = Duration.ofSeconds(2);
+    private static final Duration MIN_HEDGE_DELAY = Duration.ofSeconds(3);
 
-    private static final Duration DELAY_PER_ROW = Duration.ofNanos(100);
+    private static final Duration DELAY_PER_ROW = Duration.ofNanos(500);
 
     /// Memory bounds what a replica writes, however many base rows that stands for.
     private static final long MAX_COUNTED_ROW_COUNT = 16_000_000;
 
     /// Reading the base rows takes this many times as long as writing a buffer.
-    private static final int BASE_ROWS_FACTOR = 4;
+    private static final int BASE_ROWS_FACTOR = 2;
 
     /// The timeout of an attempt is this many hedge delays.
-    private static final int DELAYS_PER_TIMEOUT = 5;
+    private static final int DELAYS_PER_TIMEOUT = 4;
 
     /// The time for the rows doubles with each timeout.
     private static final int MAX_TIMEOUT_DOUBLINGS = 6;
@@ -83,7 +86,11 @@ public final class ViewFlushPlanner implements LeaderTask {
     private record Source(NodeId nodeId, boolean readsBaseRows) {}
 
     /// @param node its record when the attempt started
-    private record Attempt(Source source, NodeRecord node, BitSet buckets, long lateNanos) {}
+    private record Attempt(Source source, NodeRecord node, ViewFlush flush, long lateNanos) {
+        BitSet getBuckets() {
+            return flush.buckets();
+        }
+    }
 
     /// The flush of one closed generation.
     private static final class Progress {
@@ -103,7 +110,7 @@ public final class ViewFlushPlanner implements LeaderTask {
     private final NodeRegistry nodes;
     private final ViewGenerations generations;
     private final BufferingPlanner buffering;
-    private final Map<PartitionId, Progress> flushes = new HashMap<>();
+    private final Map<PartitionId, Progress> flushes = new TreeMap<>();
     private final Set<PartitionId> checkedPartitionIds = new HashSet<>();
     private final List<Command<?>> commands = new ArrayList<>();
     private long checkedNodesVersion;
@@ -113,7 +120,7 @@ public final class ViewFlushPlanner implements LeaderTask {
         this.rpc = term.rpc();
         this.nodes = nodes;
         this.generations = generations;
-        buffering = new BufferingPlanner(nodes, term::getSlowdown);
+        buffering = new BufferingPlanner(nodes, term);
     }
 
     @Override
@@ -162,13 +169,20 @@ public final class ViewFlushPlanner implements LeaderTask {
     private void startFlushes(List<ViewGenerations.Buffered> closed) {
         Map<PartitionId, Long> endPositions = new HashMap<>();
         closed.forEach(buffered -> endPositions.put(buffered.partition.getId(), buffered.getOpenStart()));
-        flushes.entrySet()
-                .removeIf(entry -> endPositions.getOrDefault(entry.getKey(), -1L) != entry.getValue().endPosition);
         Multiset<NodeId> attemptCounts = HashMultiset.create();
-        for (Progress progress : flushes.values()) {
-            // A node that has died or restarted will not respond.
-            progress.attempts.removeIf(attempt -> attempt.node().changeIndex()
-                    != nodes.getNode(attempt.node().getId()).changeIndex());
+        for (PartitionId partitionId : List.copyOf(flushes.keySet())) {
+            Progress progress = requireNonNull(flushes.get(partitionId));
+            boolean hasEnded = endPositions.getOrDefault(partitionId, -1L) != progress.endPosition;
+            // A node that has restarted will not respond.
+            cancelAttempts(
+                    progress,
+                    attempt -> hasEnded
+                            || !buffering.isResponsive(attempt.node().getId())
+                            || attempt.node().changeIndex()
+                                    != nodes.getNode(attempt.node().getId()).changeIndex());
+            if (hasEnded) {
+                flushes.remove(partitionId);
+            }
             progress.attempts.forEach(
                     attempt -> attemptCounts.add(attempt.node().getId()));
         }
@@ -181,9 +195,10 @@ public final class ViewFlushPlanner implements LeaderTask {
             Progress progress =
                     flushes.computeIfAbsent(buffered.partition.getId(), _ -> new Progress(buffered.getOpenStart()));
             BitSet dueBuckets = buffered.listUnflushedBuckets();
+            cancelAttempts(progress, attempt -> !attempt.getBuckets().stream().allMatch(dueBuckets::get));
             progress.attempts.stream()
                     .filter(attempt -> attempt.lateNanos() - scheduler.getNanoTime() > 0)
-                    .forEach(attempt -> dueBuckets.andNot(attempt.buckets()));
+                    .forEach(attempt -> dueBuckets.andNot(attempt.getBuckets()));
             visitedCount += dueBuckets.cardinality();
             Map<Source, BitSet> bucketsBySource = new LinkedHashMap<>();
             dueBuckets.stream()
@@ -200,12 +215,21 @@ public final class ViewFlushPlanner implements LeaderTask {
         }
     }
 
+    private void cancelAttempts(Progress progress, Predicate<Attempt> isObsolete) {
+        for (Attempt attempt : List.copyOf(progress.attempts)) {
+            if (isObsolete.test(attempt)) {
+                progress.attempts.remove(attempt);
+                rpc.send(attempt.node().descriptor().address(), new CancelViewFlush(attempt.flush()));
+            }
+        }
+    }
+
     /// Returns nothing while the tablet has no majority, or all sources are running.
     private Optional<Source> chooseSource(TabletState tablet, Progress progress) {
         int bucket = tablet.getIndex();
         TabletDescriptor descriptor = tablet.getPlacement().toDescriptor();
         List<NodeId> liveIds = descriptor.replicaNodeIds().stream()
-                .filter(nodeId -> nodes.getNode(nodeId).isAlive())
+                .filter(buffering::isResponsive)
                 .collect(Collectors.toCollection(ArrayList::new));
         if (liveIds.size() < descriptor.getMajorityCount()) {
             return Optional.empty();
@@ -217,11 +241,17 @@ public final class ViewFlushPlanner implements LeaderTask {
                 .filter(nodeId -> !progress.lostReplicasByBucket.containsEntry(bucket, nodeId))
                 .map(nodeId -> new Source(nodeId, /* readsBaseRows= */ false));
         List<Source> runningSources = progress.attempts.stream()
-                .filter(attempt -> attempt.buckets().get(bucket))
+                .filter(attempt -> attempt.getBuckets().get(bucket))
                 .map(Attempt::source)
                 .toList();
+        // A buffer that is late means that nodes are busy, and reading the base rows would make that worse.
+        boolean isWritingBuffer = !Iterables.all(runningSources, Source::readsBaseRows);
         // Most failures pass, so a buffer is tried twice before the base rows.
-        return Stream.concat(buffers, liveIds.stream().map(nodeId -> new Source(nodeId, /* readsBaseRows= */ true)))
+        return Stream.concat(
+                        buffers,
+                        liveIds.stream()
+                                .filter(_ -> !isWritingBuffer)
+                                .map(nodeId -> new Source(nodeId, /* readsBaseRows= */ true)))
                 .filter(source -> !Iterables.any(
                         runningSources, running -> running.nodeId().equals(source.nodeId())))
                 .min(Comparator.<Source>comparingInt(
@@ -250,7 +280,11 @@ public final class ViewFlushPlanner implements LeaderTask {
                                 partition,
                                 requireNonNull(buffered.stored.closed()).versions(),
                                 timeout)
-                        : null);
+                        : null,
+                /* isUrgent= */ source.readsBaseRows()
+                        || !progress.failureCounts.isEmpty()
+                        || Iterables.any(
+                                progress.attempts, other -> other.getBuckets().intersects(buckets)));
         if (source.readsBaseRows()) {
             LOG.info(
                     "Computing the recent rows of buckets={} of partitionId={} of materialized view '{}' from its table",
@@ -259,7 +293,7 @@ public final class ViewFlushPlanner implements LeaderTask {
                     request.view().getName());
         }
         var attempt = new Attempt(
-                source, nodes.getNode(source.nodeId()), buckets, scheduler.getNanoTime() + hedgeDelay.toNanos());
+                source, nodes.getNode(source.nodeId()), flush, scheduler.getNanoTime() + hedgeDelay.toNanos());
         progress.attempts.add(attempt);
         Futures.addCallback(
                 rpc.call(attempt.node().descriptor().address(), request, timeout),

@@ -19,7 +19,8 @@ public enum WorkClass {
     /// The short steps that copy segments between nodes, or flush a view. Behind a merge, they would exceed their
     /// timeouts.
     COPY,
-    /// Adding deltas to the totals of materialized views. Memory fills if it falls behind.
+    /// Adding deltas to the totals of materialized views, and their urgent flushes. Memory fills if it falls
+    /// behind.
     VIEW,
     /// The work that keeps loads into key tables flowing: lookups in their indexes, many of which may wait for the
     /// disk, and short merges.

@@ -333,7 +333,7 @@ final class ReplicaSelector {
         if (ViewRewriter.canBaseTableHelp(error)) {
             attempt.tablets.forEach(tablet -> tablet.recordUnavailability(attempt.scan.getNodeId()));
             // No retry brings back the lost deltas of a view, and the query can read its table instead.
-            if (attempt.tablets.stream().anyMatch(tablet -> tablet.isUnavailableView(router::getReadiness))) {
+            if (attempt.tablets.stream().anyMatch(tablet -> tablet.isUnavailableView(this::getReadinessIfStalled))) {
                 collector.failScan(error);
                 return;
             }
@@ -362,6 +362,17 @@ final class ReplicaSelector {
         boolean hasUntriedReplicas = attempt.tablets.stream().allMatch(ScanTablet::hasUntriedReplica);
         scheduler.schedule(
                 hasUntriedReplicas ? Duration.ZERO : config.retryDelay(), () -> sendRetries(attempt, error, 0));
+    }
+
+    /// Under load, many nodes are suspected, and their answers still cost less than a scan of the table.
+    private Readiness getReadinessIfStalled(NodeId nodeId) {
+        long maxStartNanos = scheduler.getNanoTime() - SlowNodePolicy.TOLERATED_BULK_DELAY.toNanos();
+        return Iterables.any(
+                        getPendingAttempts(),
+                        attempt -> attempt.scan.getNodeId().equals(nodeId)
+                                && attempt.scan.getStartNanos() - maxStartNanos <= 0)
+                ? router.getReadiness(nodeId)
+                : Readiness.READY;
     }
 
     /// A large result that keeps arriving is not requested twice.

@@ -2,11 +2,15 @@ package io.cinder.server.view;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cinder.core.memory.MemoryPool;
+import io.cinder.core.memory.MemoryReservation;
+import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.load.Loader;
 import io.cinder.protocol.node.SlowNodePolicy;
 import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.view.CancelViewFlush;
 import io.cinder.protocol.view.CommitViewFlush;
 import io.cinder.protocol.view.RunViewFlush;
 import io.cinder.protocol.view.RunViewRepair;
@@ -19,8 +23,10 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -30,6 +36,10 @@ public final class ViewFlushRunner {
     /// A replica first learns of the last commits, and may have to fetch a delta.
     private static final Duration BUFFER_TIMEOUT = Duration.ofSeconds(5);
 
+    /// A flush frees the memory of views, so it takes this part of that, and never waits for the memory of loads.
+    private static final int FLUSHES_PER_POOL = 16;
+
+    private final Map<ViewFlush, CompletableFuture<Empty>> cancellations = new HashMap<>();
     private final Loader loader;
     private final ReplicaReader replicas;
     private final BackgroundScanner scanner;
@@ -53,9 +63,20 @@ public final class ViewFlushRunner {
     }
 
     public void registerHandlers() {
+        loader.node()
+                .rpc()
+                .registerReceiver(
+                        CancelViewFlush.class,
+                        (_, message) -> Optional.ofNullable(cancellations.get(message.flush()))
+                                .ifPresent(cancellation -> cancellation.complete(Empty.INSTANCE)));
         loader.node().rpc().registerHandler(RunViewFlush.class, request -> {
+            var cancellation = new CompletableFuture<Empty>();
+            cancellations.put(request.flush(), cancellation);
             RunViewRepair baseRows = request.baseRows();
-            return (baseRows == null ? flushBuffers(request) : flushBaseRows(request, new RepairScans(baseRows)))
+            return (baseRows == null
+                            ? flushBuffers(request, cancellation)
+                            : flushBaseRows(request, new RepairScans(baseRows), cancellation))
+                    .whenComplete((_, _) -> cancellations.remove(request.flush(), cancellation))
                     .whenComplete((response, failure) -> flushCount
                             .labelValues(
                                     failure != null
@@ -67,7 +88,8 @@ public final class ViewFlushRunner {
         });
     }
 
-    private CompletableFuture<RunViewFlush.Response> flushBuffers(RunViewFlush request) {
+    private CompletableFuture<RunViewFlush.Response> flushBuffers(
+            RunViewFlush request, CompletableFuture<Empty> cancellation) {
         ViewFlush flush = request.flush();
         Map<Integer, BufferSnapshot> buffers = new TreeMap<>();
         var lostBuckets = new BitSet();
@@ -90,6 +112,7 @@ public final class ViewFlushRunner {
             CompletableFuture<?> write = lastWrite.thenCompose(_ -> flushBuckets(
                     request,
                     buckets,
+                    cancellation,
                     (writer, bucket) -> writer.writeBuffer(requireNonNull(buffers.get(bucket)), bucket)));
             // A write that waits for the majority of its tablet must not hold up those of others.
             lastWrite = CompletableFuture.anyOf(
@@ -100,15 +123,17 @@ public final class ViewFlushRunner {
         });
     }
 
-    private CompletableFuture<RunViewFlush.Response> flushBaseRows(RunViewFlush request, RepairScans scans) {
+    private CompletableFuture<RunViewFlush.Response> flushBaseRows(
+            RunViewFlush request, RepairScans scans, CompletableFuture<Empty> cancellation) {
         return flushBuckets(
                         request,
                         request.flush().buckets(),
+                        cancellation,
                         (writer, bucket) -> loader.node()
                                 .environment()
                                 .workers()
                                 .submit(
-                                        WorkClass.COPY,
+                                        WorkClass.VIEW,
                                         () -> scans.findBucketFragment(bucket).orElseThrow())
                                 .thenCompose(fragment -> scanner.runScan(
                                         fragment,
@@ -123,15 +148,37 @@ public final class ViewFlushRunner {
     private CompletableFuture<?> flushBuckets(
             RunViewFlush request,
             BitSet buckets,
+            CompletableFuture<Empty> cancellation,
             BiFunction<ViewRowWriter, Integer, CompletableFuture<?>> writeBucket) {
         var flush = new ViewFlush(request.flush().partitionId(), request.flush().deltas(), buckets);
+        MemoryPool pool = loader.node().environment().memory().getPool(MemoryShare.VIEW_BUFFER);
+        int memoryBytes = (int) Math.min(ViewRowWriter.MAX_MEMORY_BYTES, pool.getLimitBytes() / FLUSHES_PER_POOL);
+        MemoryReservation memory = pool.openReservation("the flush of a materialized view");
+        memory.forceAddBytes(memoryBytes);
+        WorkClass workClass = request.isUrgent() ? WorkClass.VIEW : WorkClass.COPY;
         return ViewRowWriter.runJob(
-                loader, request.view(), request.partition(), request.timeout(), WorkClass.COPY, writer -> {
-                    CompletableFuture<?> written = CompletableFuture.allOf();
-                    for (int bucket : buckets.stream().toArray()) {
-                        written = written.thenCompose(_ -> writeBucket.apply(writer, bucket));
-                    }
-                    return written.thenCompose(_ -> writer.commitRows(commit -> new CommitViewFlush(flush, commit)));
-                });
+                        loader,
+                        request.view(),
+                        request.partition(),
+                        request.timeout(),
+                        workClass,
+                        memoryBytes,
+                        writer -> {
+                            CompletableFuture<?> written = CompletableFuture.allOf();
+                            for (int bucket : buckets.stream().toArray()) {
+                                written = written.thenCompose(_ -> writeBucket.apply(writer, bucket));
+                            }
+                            // The cancellation of an attempt that has just committed can overtake the answer to its
+                            // commit.
+                            var _ = CompletableFuture.anyOf(written, cancellation)
+                                    .thenRun(() -> {
+                                        if (cancellation.isDone()) {
+                                            writer.abort();
+                                        }
+                                    });
+                            return written.thenCompose(
+                                    _ -> writer.commitRows(commit -> new CommitViewFlush(flush, commit)));
+                        })
+                .whenComplete((_, _) -> memory.close());
     }
 }

@@ -1,6 +1,7 @@
 package io.cinder.server.view;
 
 import io.cinder.core.error.CinderException;
+import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.load.Loader;
 import io.cinder.protocol.node.NodeContext;
@@ -51,13 +52,18 @@ public final class ViewRepairRunner {
 
     private CompletableFuture<RunViewRepair.Response> runRepair(RunViewRepair request) {
         var scans = new RepairScans(request);
-        return ViewRowWriter.runJob(
-                loader,
-                scans.describeViewTable(),
-                request.partition(),
-                request.timeout(),
-                request.isBulk() ? WorkClass.BULK : WorkClass.BACKGROUND,
-                writer -> new Repair(request, scans, writer).run());
+        var granted = new CompletableFuture<Empty>();
+        Cancellable reservation = loader.pipelines()
+                .reserveMemory(ViewRowWriter.MAX_MEMORY_BYTES, () -> granted.complete(Empty.INSTANCE));
+        return granted.thenCompose(_ -> ViewRowWriter.runJob(
+                        loader,
+                        scans.describeViewTable(),
+                        request.partition(),
+                        request.timeout(),
+                        request.isBulk() ? WorkClass.BULK : WorkClass.BACKGROUND,
+                        ViewRowWriter.MAX_MEMORY_BYTES,
+                        writer -> new Repair(request, scans, writer).run()))
+                .whenComplete((_, _) -> reservation.cancel());
     }
 
     private final class Repair {

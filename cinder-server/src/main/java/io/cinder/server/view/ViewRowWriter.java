@@ -4,7 +4,6 @@ import com.google.common.collect.AbstractIterator;
 import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.id.Fingerprint;
-import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Workers;
 import io.cinder.core.schema.TableSchema;
@@ -25,69 +24,85 @@ import io.cinder.storage.segment.EncodedSegment;
 import io.cinder.storage.view.BufferSnapshot;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Writes rows of a view to one of its partitions, in a transaction of its own. It belongs to the event loop.
 final class ViewRowWriter {
-    /// The encoded rows of one write, whose segments are then about as large as those of a push.
-    private static final int WRITE_BYTES = 2 << 20;
+    /// Covers the decoded rows of one write, their copy, the encoder's arrays, and the running writes.
+    static final int MAX_MEMORY_BYTES = 16 << 20;
 
-    /// The decoded rows of one write, their copy, and the encoder's arrays.
-    private static final int MEMORY_BYTES = 8 * WRITE_BYTES;
+    /// The batches of a scan for one write take this part of the memory. Its segments are then about as large as
+    /// those of a push.
+    private static final int WRITES_PER_MEMORY = 8;
 
     private static final int BYTES_PER_VALUE = 32;
+
+    private record Write(CompletableFuture<?> result, long sizeBytes) {}
 
     private final Workers workers;
     private final LoadTransaction transaction;
     private final TableSchema schema;
     private final WorkClass workClass;
+    private final int memoryBytes;
     private final BatchEncoder encoder = new BatchEncoder();
 
-    private ViewRowWriter(Workers workers, LoadTransaction transaction, WorkClass workClass) {
+    /// On a busy cluster, a write takes much longer than the encoding of its rows.
+    private final Queue<Write> runningWrites = new ArrayDeque<>();
+
+    private long runningBytes;
+
+    private ViewRowWriter(Workers workers, LoadTransaction transaction, WorkClass workClass, int memoryBytes) {
         this.workers = workers;
         this.transaction = transaction;
         this.workClass = workClass;
+        this.memoryBytes = memoryBytes;
         schema = transaction.getTable().getSchema();
     }
 
-    /// Waits for memory, and then runs `job`. It aborts the transaction if `job` fails.
+    /// Aborts the transaction if `job` fails.
+    ///
+    /// @param memoryBytes what the caller has reserved
     static <T> CompletableFuture<T> runJob(
             Loader loader,
             TableDescriptor view,
             PartitionDescriptor partition,
             Duration timeout,
             WorkClass workClass,
+            int memoryBytes,
             Function<ViewRowWriter, CompletableFuture<T>> job) {
-        var granted = new CompletableFuture<Empty>();
-        Cancellable reservation =
-                loader.pipelines().reserveMemory(MEMORY_BYTES, () -> granted.complete(Empty.INSTANCE));
-        return granted.thenCompose(_ -> loader.transactions()
-                        .beginPartitionLoad(
-                                new TransactionRequest("", view.getName(), null, "", timeout, LoadSource.VIEW_REPAIR),
-                                view,
-                                new PartitionSnapshot(
-                                        partition, new long[partition.tablets().size()], false, 0)))
+        return loader.transactions()
+                .beginPartitionLoad(
+                        new TransactionRequest("", view.getName(), null, "", timeout, LoadSource.VIEW_REPAIR),
+                        view,
+                        new PartitionSnapshot(
+                                partition, new long[partition.tablets().size()], false, 0))
                 .thenCompose(transaction -> {
-                    var writer = new ViewRowWriter(loader.node().environment().workers(), transaction, workClass);
+                    var writer = new ViewRowWriter(
+                            loader.node().environment().workers(), transaction, workClass, memoryBytes);
                     return job.apply(writer).whenComplete((_, failure) -> {
                         if (failure != null) {
                             writer.abort();
                         }
                     });
-                })
-                .whenComplete((_, _) -> reservation.cancel());
+                });
     }
 
     /// Writes the rows of `buffer` to the tablet of `bucket`.
     CompletableFuture<?> writeBuffer(BufferSnapshot buffer, int bucket) {
         return writeRows(
                 buffer.readRows(
-                        null, MEMORY_BYTES / BYTES_PER_VALUE / schema.columns().size(), _ -> {}),
+                        null,
+                        Math.max(
+                                1,
+                                memoryBytes / BYTES_PER_VALUE / schema.columns().size()),
+                        _ -> {}),
                 bucket);
     }
 
@@ -127,7 +142,25 @@ final class ViewRowWriter {
                                 : Optional.<List<EncodedSegment>>empty())
                 .thenCompose(segments -> segments.isEmpty()
                         ? CompletableFuture.completedFuture(Empty.INSTANCE)
-                        : transaction.writeSegments(segments.get()).thenCompose(_ -> writeRows(batches, bucket)));
+                        : startWrite(segments.get()).thenCompose(_ -> writeRows(batches, bucket)));
+    }
+
+    /// Completes when the running writes leave memory for the next one.
+    private CompletableFuture<?> startWrite(List<EncodedSegment> segments) {
+        long sizeBytes = segments.stream()
+                .mapToLong(segment -> segment.bytes().remaining())
+                .sum();
+        runningWrites.add(new Write(transaction.writeSegments(segments), sizeBytes));
+        runningBytes += sizeBytes;
+        CompletableFuture<?> awaited = CompletableFuture.allOf();
+        while (!runningWrites.isEmpty()
+                && (runningBytes > memoryBytes / 4
+                        || runningWrites.element().result().isDone())) {
+            Write oldest = runningWrites.remove();
+            runningBytes -= oldest.sizeBytes();
+            awaited = CompletableFuture.allOf(awaited, oldest.result());
+        }
+        return awaited;
     }
 
     /// The rows of spread values stay in `bucket`, although their hashes are those of others.
@@ -147,7 +180,7 @@ final class ViewRowWriter {
     /// Takes the batches of one write.
     private ColumnBatch decodeRows(Iterator<ByteBuffer> batches) {
         ColumnBatch rows = ColumnBatch.create(schema.getColumnTypes(), 0);
-        for (long sizeBytes = 0; sizeBytes < WRITE_BYTES && batches.hasNext(); ) {
+        for (long sizeBytes = 0; sizeBytes < memoryBytes / WRITES_PER_MEMORY && batches.hasNext(); ) {
             ByteBuffer encoded = batches.next();
             sizeBytes += encoded.remaining();
             ColumnBatch batch = BatchCodec.decodeBatch(encoded, schema.getColumnTypes());

@@ -164,12 +164,15 @@ public final class BufferSnapshot {
             SliceSummary summary = summaries.findSummary(tabletId, hash);
             Optional<Iterator<ColumnBatch>> result;
             if (!hasStoredRows) {
-                result = selectGroups(null);
+                result = selectGroups(null, snapshot.flushedPosition());
+            } else if (completeStart == 0 && snapshot.repairCount() == 0 && summary == null) {
+                // The flushed generations that are still in memory have all stored rows.
+                result = selectGroups(null, 0);
             } else if (summary != null
                     && summary.repairCount() == snapshot.repairCount()
                     && summary.flushedPosition() >= completeStart
                     && summary.flushedPosition() <= snapshot.flushedPosition()) {
-                result = selectGroups(summary);
+                result = selectGroups(summary, summary.flushedPosition());
             } else {
                 result = Optional.empty();
             }
@@ -202,7 +205,7 @@ public final class BufferSnapshot {
                 return Optional.empty();
             }
             if (slices.isEmpty()) {
-                return selectGroups(null);
+                return selectGroups(null, snapshot.flushedPosition());
             }
             int keptCount = Math.max(SliceSummary.MIN_KEPT_COUNT, SliceSummary.KEPT_GROUPS_PER_RESULT * limit);
             summaries.putSummary(
@@ -210,13 +213,13 @@ public final class BufferSnapshot {
                     SliceSummary.summarizeGroups(
                             snapshot.repairCount(), snapshot.flushedPosition(), slices.getFirst(), keptCount));
             return selectGroups(
-                    SliceSummary.ofAllGroups(snapshot.repairCount(), snapshot.flushedPosition(), slices.getFirst()));
+                    SliceSummary.ofAllGroups(snapshot.repairCount(), snapshot.flushedPosition(), slices.getFirst()),
+                    snapshot.flushedPosition());
         }
 
-        /// @param summary null if the tablet has no rows with the hash
-        private Optional<Iterator<ColumnBatch>> selectGroups(@Nullable SliceSummary summary) {
-            List<Generation> later =
-                    listGenerations(summary == null ? snapshot.flushedPosition() : summary.flushedPosition());
+        /// @param summary of the rows through `startPosition`; null if none of them has the hash
+        private Optional<Iterator<ColumnBatch>> selectGroups(@Nullable SliceSummary summary, long startPosition) {
+            List<Generation> later = listGenerations(startPosition);
             if (later.size() > MAX_COMBINED_GENERATION_COUNT) {
                 return Optional.empty();
             }

@@ -1,7 +1,6 @@
 package io.cinder.storage.view;
 
 import com.google.common.math.LongMath;
-import io.cinder.core.batch.Words;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -151,18 +150,8 @@ final class Slice {
         }
     }
 
-    /// Returns the bytes of a key, which may be in `scratch`, an array of two words.
-    byte[] readKey(int slot, byte[] scratch) {
-        if (slots[slot + 1] >= LONG_KEY_TAG) {
-            return getLongKey(slot);
-        }
-        Words.writeWord(scratch, 0, slots[slot]);
-        Words.writeWord(scratch, Long.BYTES, slots[slot + 1]);
-        return scratch;
-    }
-
     /// Returns any array for a key that is in its slot.
-    private byte[] getLongKey(int slot) {
+    byte[] getLongKey(int slot) {
         return slots[slot + 1] >= LONG_KEY_TAG ? longKeys.get((int) slots[slot + 1]) : prefix;
     }
 

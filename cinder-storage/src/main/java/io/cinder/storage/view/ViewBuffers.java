@@ -47,6 +47,8 @@ public final class ViewBuffers {
     /// How long earlier snapshots stay readable, if memory allows.
     private static final Duration SNAPSHOT_RETENTION = Duration.ofSeconds(5);
 
+    private static final Duration MIN_SNAPSHOT_RETENTION = Duration.ofSeconds(1);
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
     /// An assigned replica of a view.
@@ -320,7 +322,10 @@ public final class ViewBuffers {
 
     private void addRelease(TabletBuffer buffer, List<Runnable> steps, List<Runnable> releases) {
         List<Generation> generations = buffer.getGenerations();
-        if (generations.isEmpty() || !buffer.isFlushed(generations.getFirst(), SNAPSHOT_RETENTION)) {
+        // At the limit, it would be discarded without being summarized, and each ranking would read its stored rows.
+        Duration retention =
+                pool.getUsedBytes() > pool.getLimitBytes() / 3 * 2 ? MIN_SNAPSHOT_RETENTION : SNAPSHOT_RETENTION;
+        if (generations.isEmpty() || !buffer.isFlushed(generations.getFirst(), retention)) {
             return;
         }
         Generation flushed = generations.getFirst();
