@@ -28,8 +28,8 @@ final class EventProducer implements AutoCloseable {
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(5);
 
-    /// Polls overlap, so that one slow node's answer does not count as the delay of every record.
-    private static final int MAX_RUNNING_POLL_COUNT = 20;
+    /// Polls overlap, so that a slow or paused node's answer does not count as the delay of every record.
+    private static final int MAX_RUNNING_POLL_COUNT = 1_000;
 
     private final ClientContext context;
     private final String table;

@@ -48,9 +48,15 @@ final class JobPlacement {
         return suspensions.getLastError();
     }
 
-    /// See [NodeSuspensions#selectNodes].
-    List<NodeId> selectNodes(List<NodeId> nodeIds, long nowMillis) {
-        return suspensions.selectNodes(nodeIds, nowMillis);
+    /// Returns the nodes that may have tasks. One that has lost its task gets no other while it is slow.
+    List<NodeId> selectNodes(List<NodeId> nodeIds, Predicate<NodeId> isSlow, long nowMillis) {
+        List<NodeId> available = suspensions.selectNodes(nodeIds, nowMillis);
+        List<NodeId> recovered = available.stream()
+                .filter(nodeId -> !suspensions.wasSuspended(nodeId)
+                        || !isSlow.test(nodeId)
+                        || partitionsByNode.containsKey(nodeId))
+                .toList();
+        return recovered.isEmpty() ? available : recovered;
     }
 
     void recordReport(NodeId nodeId, TaskReport report, boolean isNodeSlow, long nowMillis) {

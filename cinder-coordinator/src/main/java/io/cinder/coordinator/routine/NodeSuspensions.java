@@ -63,6 +63,10 @@ final class NodeSuspensions {
         }
     }
 
+    boolean wasSuspended(NodeId nodeId) {
+        return suspensionsByNode.containsKey(nodeId);
+    }
+
     private boolean isSuspended(NodeId nodeId, long nowMillis) {
         Suspension suspension = suspensionsByNode.get(nodeId);
         return suspension != null && nowMillis < suspension.endMillis();

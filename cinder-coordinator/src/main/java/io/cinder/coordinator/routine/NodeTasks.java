@@ -9,11 +9,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /// The jobs that each node consumes or monitors, with which new tasks go to the least busy nodes. Confined to the event
 /// loop.
 final class NodeTasks {
-    private record Load(NodeId nodeId, int busyCount, int totalCount) {}
+    private record Load(NodeId nodeId, boolean isSlow, int busyCount, int totalCount) {}
 
     private final SetMultimap<NodeId, Long> jobIdsByNode =
             MultimapBuilder.hashKeys().treeSetValues().build();
@@ -32,15 +33,20 @@ final class NodeTasks {
         idleCountsByNode.put(nodeId, taskCount);
     }
 
-    /// Orders the nodes by their tasks that are not idle, and then by all their tasks.
-    List<NodeId> sortByLoad(List<NodeId> nodeIds) {
+    /// Puts slow nodes last. It orders the nodes by their tasks that are not idle, and then by all their tasks.
+    List<NodeId> sortByLoad(List<NodeId> nodeIds, Predicate<NodeId> isSlow) {
         return nodeIds.stream()
                 .map(nodeId -> {
                     int totalCount = getJobIds(nodeId).size();
                     return new Load(
-                            nodeId, Math.max(0, totalCount - idleCountsByNode.getOrDefault(nodeId, 0)), totalCount);
+                            nodeId,
+                            isSlow.test(nodeId),
+                            Math.max(0, totalCount - idleCountsByNode.getOrDefault(nodeId, 0)),
+                            totalCount);
                 })
-                .sorted(Comparator.comparingInt(Load::busyCount).thenComparingInt(Load::totalCount))
+                .sorted(Comparator.comparing(Load::isSlow)
+                        .thenComparingInt(Load::busyCount)
+                        .thenComparingInt(Load::totalCount))
                 .map(Load::nodeId)
                 .toList();
     }

@@ -145,16 +145,11 @@ public final class TaskAssigner {
 
     private void placeJob(RoutineLoadJob job, long logTimeMillis) {
         JobPlacement placement = getPlacement(job.getId());
-        List<NodeId> available = placement.selectNodes(List.copyOf(pollsByNode.keySet()), logTimeMillis);
-        // A slow node keeps a task that is in time, but gets no new one.
-        List<NodeId> preferred = available.stream()
-                .filter(nodeId ->
-                        !isSlow(nodeId) || !placement.getPartitions(nodeId).isEmpty())
-                .toList();
+        List<NodeId> available = placement.selectNodes(List.copyOf(pollsByNode.keySet()), this::isSlow, logTimeMillis);
         placement.assignPartitions(
                 job,
                 jobs.getOffsets(job).positions().keySet(),
-                nodeTasks.sortByLoad(preferred.isEmpty() ? available : preferred),
+                nodeTasks.sortByLoad(available, this::isSlow),
                 this::isSlow);
     }
 
