@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>cinder-format</artifactId>
-  <description>CSV, JSON and Parquet into column batches.</description>
+  <description>CSV, JSON, Avro and Parquet into column batches.</description>
 
   <properties>
     <brotli4j.version>1.24.0</brotli4j.version>
@@ -65,9 +65,19 @@
       <version>1.1.0.Final</version>
     </dependency>
     <dependency>
+      <groupId>org.apache.avro</groupId>
+      <artifactId>avro</artifactId>
+      <version>1.12.2</version>
+    </dependency>
+    <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-compress</artifactId>
       <version>1.28.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.tukaani</groupId>
+      <artifactId>xz</artifactId>
+      <version>1.12</version>
     </dependency>
     <dependency>
       <groupId>org.xerial.snappy</groupId>

@@ -48,7 +48,7 @@ public enum Compression {
     }
 
     /// Opens a stream that reads all concatenated members or frames, and fails on truncation and on trailing bytes.
-    InputStream openStream(InputStream source) throws IOException {
+    public InputStream openStream(InputStream source) throws IOException {
         return switch (this) {
             case NONE -> source;
             // The JDK's GZIPInputStream reports a normal end if the header of a later member is truncated or corrupt.

@@ -119,10 +119,10 @@ final class InputOptionsParser {
     private static void checkFormatSupport(InputOptions options) {
         ValueSyntax syntax = options.valueSyntax();
         checkOption(
-                options.format() == InputFormat.JSON
+                options.format().isReadAsJson()
                         || (options.jsonPaths().isEmpty()
                                 && options.jsonRoot().steps().isEmpty()),
-                "Options jsonpaths and json_root require format=json");
+                "Options jsonpaths and json_root require format=json or avro");
         checkOption(
                 options.format() == InputFormat.CSV
                         || (options.skippedLineCount() == 0
@@ -136,17 +136,16 @@ final class InputOptionsParser {
                 "Options null_value, empty_value, empty_field_as_null and escape_sequences require a CSV format");
         checkOption(
                 options.changes().debezium() == null
-                        || (options.format() == InputFormat.JSON
+                        || (options.format().isReadAsJson()
                                 && options.jsonRoot().steps().isEmpty()),
-                "Option envelope=debezium requires format=json, and no json_root");
+                "Option envelope=debezium requires format=json or avro, and no json_root");
         checkOption(
                 options.childTables().isEmpty()
-                        || (options.format() == InputFormat.JSON
-                                && options.changes().debezium() == null),
-                "Option child_tables requires format=json, and no envelope");
+                        || (options.format().isReadAsJson() && options.changes().debezium() == null),
+                "Option child_tables requires format=json or avro, and no envelope");
         checkOption(
-                options.format() != InputFormat.PARQUET || options.encoding().equals(UTF_8),
-                "Option encoding does not apply to format=parquet");
+                !options.format().isContainer() || options.encoding().equals(UTF_8),
+                "Option encoding does not apply to format=parquet or avro");
     }
 
     private ColumnsOption parseColumns(String name) {
@@ -275,12 +274,13 @@ final class InputOptionsParser {
     private static InputFormat parseFormat(String name) {
         return switch (name) {
             case "json" -> InputFormat.JSON;
+            case "avro" -> InputFormat.AVRO;
             case "parquet" -> InputFormat.PARQUET;
             case String _ when CSV_FORMAT_NAMES.contains(name) -> InputFormat.CSV;
             default ->
                 throw new CinderException(
                         ErrorCode.INVALID_OPTION,
-                        "Option format must be %s, json or parquet, but is '%s'"
+                        "Option format must be %s, json, avro or parquet, but is '%s'"
                                 .formatted(String.join(", ", CSV_FORMAT_NAMES), Excerpts.formatText(name)));
         };
     }

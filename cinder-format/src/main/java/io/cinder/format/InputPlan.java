@@ -41,7 +41,7 @@ public final class InputPlan {
                 Objects.requireNonNullElse(options.timeZone(), tableTimeZone));
         textFormat = switch (options.format()) {
             case CSV -> new CsvFormat(options, columns, fieldNames, sequenceName);
-            case JSON -> new JsonFormat(options, columns, fieldNames);
+            case JSON, AVRO -> new JsonFormat(options, columns, fieldNames);
             case PARQUET, BATCHES -> null;
         };
         new ColumnsOption(options.fieldNames(), options.assignments()).checkSpelling(columns);

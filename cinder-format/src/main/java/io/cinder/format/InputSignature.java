@@ -20,6 +20,7 @@ record InputSignature(byte[] prefix, String advice) {
             of("04224d18", "compressed; set compress_type to lz4"),
             of("425a6839314159265359", "compressed; set compress_type to bzip2"),
             of("5041523115", "a Parquet file; set format to parquet"),
+            of("4f626a01", "an Avro file; set format to avro"),
             of("504b0304", "a ZIP archive or a spreadsheet; extract it, or export it as CSV"));
 
     static void checkText(byte[] buffer, int start, int end, InputOptions options) {

@@ -28,7 +28,7 @@ public final class SplittableInput {
     /// Returns whether files of `plan` can be split. Any other file must be read from its start by one reader.
     public static boolean isSupported(InputPlan plan) {
         InputOptions options = plan.getOptions();
-        return options.format() != InputFormat.PARQUET
+        return !options.format().isContainer()
                 && !options.needsDecoding()
                 && !plan.getTextFormat().createBoundaryScanners().isEmpty();
     }

@@ -48,7 +48,7 @@ final class LineHasher {
     /// @param omittedLineCount how many of the skipped lines are not hashed
     private LineHasher(InputOptions options, long omittedLineCount) {
         this.omittedLineCount = omittedLineCount;
-        hasLines = options.format() != InputFormat.PARQUET;
+        hasLines = !options.format().isContainer();
         byte[] delimiter = options.csvSyntax().lineDelimiter();
         delimiterStart = delimiter[0];
         delimiterEnd = delimiter[delimiter.length - 1];

@@ -42,7 +42,12 @@ public final class DebeziumDecoder {
     private Map<String, JsonNode> prefixFieldSchemas = Map.of();
 
     public DebeziumDecoder(TableSchema table, ChangeOptions.Debezium options) {
-        values = new DebeziumValues(table, options.decimalEncoding());
+        this(table, options, /* hasDecodedValues= */ false);
+    }
+
+    /// @param hasDecodedValues whether the values have their standard text already, as those of Avro records do
+    public DebeziumDecoder(TableSchema table, ChangeOptions.Debezium options, boolean hasDecodedValues) {
+        values = new DebeziumValues(table, options.decimalEncoding(), hasDecodedValues);
     }
 
     /// Returns an empty array for a tombstone of Kafka, which follows the event of its deletion.

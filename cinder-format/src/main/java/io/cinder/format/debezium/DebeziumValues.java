@@ -43,8 +43,11 @@ final class DebeziumValues {
 
     private final Map<String, DataType> typesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final ChangeOptions.@Nullable DecimalEncoding decimalEncoding;
+    private final boolean hasDecodedValues;
 
-    DebeziumValues(TableSchema table, ChangeOptions.@Nullable DecimalEncoding decimalEncoding) {
+    DebeziumValues(
+            TableSchema table, ChangeOptions.@Nullable DecimalEncoding decimalEncoding, boolean hasDecodedValues) {
+        this.hasDecodedValues = hasDecodedValues;
         table.getVisibleColumns().forEach(column -> typesByName.put(column.name(), column.type()));
         this.decimalEncoding = decimalEncoding;
     }
@@ -57,7 +60,7 @@ final class DebeziumValues {
                 throw new InvalidValueException(
                         "the event lacks the value; set REPLICA IDENTITY FULL on the source table");
             }
-            if (value.isNull()) {
+            if (value.isNull() || hasDecodedValues) {
                 return value;
             }
             if (schema != null) {

@@ -196,12 +196,13 @@ public record FileLoadPlan(
     }
 
     private static boolean isSplittable(InputPlan plan) {
-        if (plan.getOptions().format() != InputFormat.PARQUET) {
+        if (!plan.getOptions().format().isContainer()) {
             return SplittableInput.isSupported(plan);
         }
         if (plan.getOptions().needsDecoding()) {
             throw new CinderException(
-                    ErrorCode.UNSUPPORTED, "A Parquet file must not be compressed as a whole; remove COMPRESS_TYPE");
+                    ErrorCode.UNSUPPORTED,
+                    "A Parquet or Avro file must not be compressed as a whole; remove COMPRESS_TYPE");
         }
         return true;
     }

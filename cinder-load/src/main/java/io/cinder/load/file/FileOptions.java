@@ -58,6 +58,7 @@ public final class FileOptions {
         options.putAll(
                 switch (Files.getFileExtension(name)) {
                     case "json", "jsonl", "ndjson" -> Map.of("format", "json");
+                    case "avro" -> Map.of("format", "avro");
                     case "parquet" -> Map.of("format", "parquet");
                     case "tsv" -> Map.of("column_separator", "\\t");
                     default -> Map.of();
@@ -79,7 +80,7 @@ public final class FileOptions {
 
     /// The extension in `sales.parquet.gz` names the codec of the file's pages.
     private static Map<String, String> dropCodecExtension(Map<String, String> options) {
-        if ("parquet".equalsIgnoreCase(options.get("format"))) {
+        if ("parquet".equalsIgnoreCase(options.get("format")) || "avro".equalsIgnoreCase(options.get("format"))) {
             options.remove("compress_type");
         }
         return options;

@@ -9,7 +9,9 @@ import io.cinder.core.runtime.Environment;
 import io.cinder.format.InputFormat;
 import io.cinder.format.ParseResult;
 import io.cinder.format.RejectedRow;
+import io.cinder.format.avro.AvroFileReader;
 import io.cinder.format.parquet.RandomAccessInput;
+import io.cinder.load.pipeline.AvroChunks;
 import io.cinder.load.pipeline.ChunkSequence;
 import io.cinder.load.pipeline.EncodedChunk;
 import io.cinder.load.pipeline.ParquetChunks;
@@ -114,9 +116,11 @@ final class SplitReader implements AutoCloseable {
             ChunkSequence sequence = chunks != null ? chunks : openFile(file);
             chunks = sequence;
             if (!sequence.hasRemaining()) {
-                endOffset = sequence instanceof TextChunks text
-                        ? text.getEndOffset()
-                        : task.split().endOffset();
+                endOffset = switch (sequence) {
+                    case TextChunks text -> text.getEndOffset();
+                    case AvroChunks avro -> avro.getEndOffset();
+                    default -> task.split().endOffset();
+                };
                 closeFile();
                 return List.of();
             }
@@ -183,6 +187,12 @@ final class SplitReader implements AutoCloseable {
         if (encoder.getPlan().getOptions().format() == InputFormat.PARQUET) {
             startOffset = split.startOffset();
             return new ParquetChunks(encoder, input, scratch, split.startOffset(), split.endOffset());
+        }
+        if (encoder.getPlan().getOptions().format() == InputFormat.AVRO) {
+            var reader = new AvroFileReader(
+                    encoder.getPlan(), input, scratch, split.startOffset(), split.endOffset(), task.recordOffset());
+            startOffset = reader.getStartOffset();
+            return new AvroChunks(encoder, reader);
         }
         var text = new TextChunks(encoder, input, split, task.recordOffset());
         startOffset = text.getStartOffset();

@@ -1,5 +1,6 @@
 package io.cinder.load.kafka;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigException;
@@ -47,6 +50,8 @@ public final class KafkaEventLog implements EventLog {
     // Confined to the consumer's thread, and created there because its constructor resolves host names.
     private @Nullable PartitionReader reader;
     private int readerBatchBytes;
+    private final Supplier<Optional<SchemaRegistry>> registry = Suppliers.memoize(() ->
+            RegistrySettings.parseSettings(decryptSpec().sourceProperties()).map(SchemaRegistry::new));
 
     /// Creates a connection that shares its memory and its clients with no other.
     public KafkaEventLog(RoutineLoadSpec spec, UnaryOperator<Map<String, String>> decryptor, Executor eventLoop) {
@@ -109,7 +114,12 @@ public final class KafkaEventLog implements EventLog {
                         decryptSpec(), getAdmin(), start, Math.ceilDiv(maxBytes, leaderCount), openMemory());
                 readerBatchBytes = maxBytes;
             }
-            return reader.readBatch(start, maxBytes);
+            EventBatch batch = reader.readBatch(start, maxBytes);
+            Optional<SchemaRegistry> schemaSource = registry.get();
+            if (schemaSource.isPresent()) {
+                batch.setSchemas(schemaSource.get().resolveSchemas(batch.listSchemaIds()));
+            }
+            return batch;
         });
     }
 

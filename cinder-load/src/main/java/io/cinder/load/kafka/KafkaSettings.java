@@ -35,8 +35,11 @@ public final class KafkaSettings {
     private static final String PREFIX = "property.";
     private static final String USER_NAME = "sasl.username";
     private static final String PASSWORD = "sasl.password";
-    private static final List<String> SECRET_NAMES =
-            List.of(PASSWORD, SslConfigs.SSL_KEYSTORE_KEY_CONFIG, SslConfigs.SSL_KEY_PASSWORD_CONFIG);
+    private static final List<String> SECRET_NAMES = List.of(
+            PASSWORD,
+            SslConfigs.SSL_KEYSTORE_KEY_CONFIG,
+            SslConfigs.SSL_KEY_PASSWORD_CONFIG,
+            RegistrySettings.USER_INFO);
     private static final List<String> PASSED_NAMES = List.of(
             CommonClientConfigs.CLIENT_RACK_CONFIG,
             CommonClientConfigs.CLIENT_ID_CONFIG,
@@ -64,17 +67,18 @@ public final class KafkaSettings {
         return Maps.transformEntries(properties, (name, value) -> isSecret(name) ? "******" : value);
     }
 
-    /// Throws if `changes` could send a stored password to another broker, or expose it on the network. The user who
+    /// Throws if `changes` could send a stored password to another server, or expose it on the network. The user who
     /// alters a job need not be the one who knows its password.
     public static void checkPasswordRestated(Map<String, String> stored, Map<String, String> changes) {
-        String name = PREFIX + PASSWORD;
-        if (stored.containsKey(name)
-                && !changes.containsKey(name)
-                && !stored.entrySet().containsAll(changes.entrySet())) {
-            throw new CinderException(
-                    ErrorCode.INVALID_OPTION,
-                    "A statement that changes the connection properties %s must also state %s"
-                            .formatted(changes.keySet(), name));
+        for (String name : List.of(PREFIX + PASSWORD, RegistrySettings.USER_INFO)) {
+            if (stored.containsKey(name)
+                    && !changes.containsKey(name)
+                    && !stored.entrySet().containsAll(changes.entrySet())) {
+                throw new CinderException(
+                        ErrorCode.INVALID_OPTION,
+                        "A statement that changes the connection properties %s must also state %s"
+                                .formatted(changes.keySet(), name));
+            }
         }
     }
 

@@ -6,7 +6,6 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
-import io.cinder.format.InputFormat;
 import io.cinder.format.InputOptions;
 import io.cinder.load.admission.FlowKey;
 import io.cinder.load.admission.LoadAdmission;
@@ -275,7 +274,7 @@ public final class LoadPipeline {
     }
 
     private boolean isSpooled() {
-        return options.format() == InputFormat.PARQUET;
+        return options.format().isContainer();
     }
 
     private boolean hasNextChunk() {

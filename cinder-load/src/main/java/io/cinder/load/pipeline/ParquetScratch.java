@@ -13,8 +13,8 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/// The [ScratchSpace] of one Parquet input, in the memory of loads and the data directory. It blocks, and one thread
-/// uses it at a time.
+/// The [ScratchSpace] of one Parquet or Avro input, in the memory of loads and the data directory. It blocks, and one
+/// thread uses it at a time.
 public final class ParquetScratch implements ScratchSpace, AutoCloseable {
     /// A reader spills no pages up to this size.
     public static final long MIN_RESIDENT_BYTES = 16 << 20;
@@ -56,7 +56,7 @@ public final class ParquetScratch implements ScratchSpace, AutoCloseable {
         if (deltaBytes > pool.getGuaranteedBytes()) {
             throw new CinderException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "A page, row or footer of the Parquet file needs sizeBytes=%d, but this node's heap allows maxSizeBytes=%d; write smaller pages or row groups"
+                    "A page, row, block or footer of the file needs sizeBytes=%d, but this node's heap allows maxSizeBytes=%d; write smaller pages, blocks or row groups"
                             .formatted(deltaBytes, pool.getGuaranteedBytes()));
         }
         if (deltaBytes != 0) {

@@ -9,6 +9,7 @@ import io.cinder.format.InputChunk;
 import io.cinder.format.InputFormat;
 import io.cinder.format.InputOptions;
 import io.cinder.format.RecordSplitter;
+import io.cinder.format.avro.AvroFileReader;
 import io.cinder.format.convert.BatchFrame;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Text is hashed and cut into chunks, and usually parsed in the same pass by a [WindowEncoder]. Parquet has its
 /// metadata at the end, so it is hashed and spooled, and then
-/// read a batch at a time. Of batches, only the digests of their rows are hashed.
+/// read a batch at a time, as is Avro. Of batches, only the digests of their rows are hashed.
 final class StreamReader implements Closeable {
     /// The read-ahead of a Parquet reader.
     private static final long PARQUET_READER_BYTES = 16 << 20;
@@ -56,7 +57,7 @@ final class StreamReader implements Closeable {
     private @Nullable RecordSplitter splitter;
     private @Nullable SpoolFile spool;
     private @Nullable ParquetScratch scratch;
-    private @Nullable ParquetChunks parquetChunks;
+    private @Nullable ChunkSequence spooledChunks;
 
     StreamReader(PipelineContext context, InputOptions options) {
         this.context = context;
@@ -76,11 +77,11 @@ final class StreamReader implements Closeable {
             if (format == InputFormat.BATCHES) {
                 return readFrames(part, encoder);
             }
-            return parquetChunks == null
+            return spooledChunks == null
                     ? readInput(part, encoder, parsesInParallel, workspace)
-                    : readParquetChunk(parquetChunks, workspace);
+                    : readSpooledChunk(spooledChunks, workspace);
         } catch (IOException failure) {
-            throw new CinderException(ErrorCode.DISK_FAILURE, "Cannot spool the Parquet body: " + failure, failure);
+            throw new CinderException(ErrorCode.DISK_FAILURE, "Cannot spool the body: " + failure, failure);
         } finally {
             part.release();
         }
@@ -98,7 +99,7 @@ final class StreamReader implements Closeable {
     public void close() throws IOException {
         chunkReader.close();
         // The load may still wait for its replicas.
-        parquetChunks = null;
+        spooledChunks = null;
         try {
             if (scratch != null) {
                 scratch.close();
@@ -115,15 +116,15 @@ final class StreamReader implements Closeable {
             throws IOException {
         if (encoder == null) {
             splitter = null;
-        } else if (splitter == null && format != InputFormat.PARQUET) {
+        } else if (splitter == null && !format.isContainer()) {
             splitter = encoder.getPlan().createSplitter();
         }
-        if (encoder == null || (format != InputFormat.PARQUET && encoder.acceptsWindows() && !parsesInParallel)) {
+        if (encoder == null || (!format.isContainer() && encoder.acceptsWindows() && !parsesInParallel)) {
             return readWindows(part, encoder, workspace);
         }
         ChunkReader.Step step = chunkReader.readChunk(part.getBuffers(), part.isLast(), splitter, workspace);
         context.config().checkInputSize(inputBytes);
-        if (format == InputFormat.PARQUET) {
+        if (format.isContainer()) {
             if (spool == null) {
                 spool = context.createSpoolFile();
             }
@@ -131,8 +132,11 @@ final class StreamReader implements Closeable {
             if (step.isLast()) {
                 chunkReader.close();
                 scratch = context.createParquetScratch();
-                parquetChunks = new ParquetChunks(encoder, spool, scratch, 0, inputBytes);
-                return readParquetChunk(parquetChunks, workspace);
+                spooledChunks = format == InputFormat.AVRO
+                        ? new AvroChunks(
+                                encoder, new AvroFileReader(encoder.getPlan(), spool, scratch, 0, inputBytes, null))
+                        : new ParquetChunks(encoder, spool, scratch, 0, inputBytes);
+                return readSpooledChunk(spooledChunks, workspace);
             }
         }
         InputChunk chunk = step.chunk();
@@ -187,7 +191,7 @@ final class StreamReader implements Closeable {
                 0);
     }
 
-    private Step readParquetChunk(ParquetChunks chunks, TaskWorkspace workspace) throws IOException {
+    private Step readSpooledChunk(ChunkSequence chunks, TaskWorkspace workspace) throws IOException {
         EncodedChunk chunk = chunks.hasRemaining() ? chunks.readChunk(workspace) : EncodedChunk.EMPTY;
         return new Step(
                 _ -> chunk, !chunks.hasRemaining(), chunks.hasRemaining(), Math.min(inputBytes, PARQUET_READER_BYTES));

@@ -10,16 +10,14 @@ import io.cinder.format.ChunkParser;
 import io.cinder.format.InputChunk;
 import io.cinder.format.InputPlan;
 import io.cinder.format.ParseResult;
-import io.cinder.format.convert.RejectionLog;
-import io.cinder.format.debezium.DebeziumDecoder;
-import io.cinder.format.value.InvalidValueException;
 import io.cinder.protocol.routine.ConsumedRange;
 import io.cinder.protocol.routine.RecordChecksum;
 import io.cinder.protocol.routine.TopicOffsets;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -49,6 +47,7 @@ public final class EventBatch {
 
     private String outage = "";
     private boolean hasBacklog;
+    private WriterSchemas schemas = WriterSchemas.NONE;
     private long readEpochMillis;
     private long tombstoneRetentionMillis;
     private int eventCount;
@@ -128,6 +127,23 @@ public final class EventBatch {
         return hasBacklog;
     }
 
+    /// Returns the IDs of the Avro schemas that the records state, in the order of their first use.
+    public SequencedSet<Integer> listSchemaIds() {
+        SequencedSet<Integer> ids = new LinkedHashSet<>();
+        for (int index = 0; index < eventCount; index++) {
+            WriterSchemas.findSchemaId(getValue(index)).ifPresent(ids::add);
+        }
+        return ids;
+    }
+
+    public void setSchemas(WriterSchemas newSchemas) {
+        schemas = newSchemas;
+    }
+
+    WriterSchemas getSchemas() {
+        return schemas;
+    }
+
     public int getMemoryBytes() {
         return getValueBytes() + EVENT_OVERHEAD_BYTES * eventCount;
     }
@@ -174,23 +190,6 @@ public final class EventBatch {
         return parser.parseMessages(plan, values, valueOffsets, eventCount, rows, maxRowCount, onBatchFull);
     }
 
-    /// Returns a batch for [#parseValues], in which an event that `decoder` rejects has no value.
-    ///
-    /// @param rejections gets those events by line
-    EventBatch decodeValues(DebeziumDecoder decoder, RejectionLog rejections) {
-        var decoded = new EventBatch(start);
-        for (int index = 0; index < eventCount; index++) {
-            byte[] value = new byte[0];
-            try {
-                value = decoder.decodeEvent(Arrays.copyOfRange(values, valueOffsets[index], valueOffsets[index + 1]));
-            } catch (InvalidValueException failure) {
-                rejections.addRow(index + 1, () -> new RejectionLog.Detail(null, null, failure.getMessage()));
-            }
-            decoded.addEvent(getEvent(index), ByteBuffer.wrap(value));
-        }
-        return decoded;
-    }
-
     /// Returns a batch with the records from `firstEvent` to `endEvent`.
     ///
     /// @param sliceStart the end of the slice before `firstEvent`
@@ -199,6 +198,7 @@ public final class EventBatch {
             return this;
         }
         var slice = new EventBatch(sliceStart);
+        slice.schemas = schemas;
         slice.setReadTime(readEpochMillis, tombstoneRetentionMillis);
         for (int index = firstEvent; index < endEvent; index++) {
             Event event = getEvent(index);
@@ -223,7 +223,7 @@ public final class EventBatch {
         return RecordChecksum.of(event.offset(), event.timestampMillis(), getValue(eventIndex));
     }
 
-    private ByteBuffer getValue(int eventIndex) {
+    ByteBuffer getValue(int eventIndex) {
         int valueStart = valueOffsets[eventIndex];
         return ByteBuffer.wrap(values, valueStart, valueOffsets[eventIndex + 1] - valueStart);
     }

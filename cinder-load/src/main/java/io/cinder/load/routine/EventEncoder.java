@@ -6,14 +6,11 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
-import io.cinder.format.ChangeOptions;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputFormat;
 import io.cinder.format.InputOptions;
 import io.cinder.format.ParseResult;
 import io.cinder.format.RejectedRow;
-import io.cinder.format.convert.RejectionLog;
-import io.cinder.format.debezium.DebeziumDecoder;
 import io.cinder.load.pipeline.ChunkOutput;
 import io.cinder.load.pipeline.EncodedChunk;
 import io.cinder.load.pipeline.NestedEncoder;
@@ -124,8 +121,13 @@ public final class EventEncoder {
         SkippedRecord blockingRecord = null;
         while (true) {
             EventBatch batch = events.createSlice();
-            EncodedChunk chunk = encodeBatch(batch, mapping);
-            ParseResult result = chunk.parseResult();
+            DecodedEvents decoded = DecodedEvents.decodeEvents(batch, mapping, 2 * workspace.getChunkBytes());
+            if (decoded.values().getEventCount() < batch.getEventCount()) {
+                events.shortenSlice(decoded.values().getEventCount());
+                batch = events.createSlice();
+            }
+            EncodedChunk chunk = encodeBatch(decoded.values(), mapping);
+            ParseResult result = chunk.parseResult().addRejections(decoded.invalidEvents());
             List<EncodedSegment> segments = chunk.segments();
             if (tolerance.allowsSkipping() && result.fatalError() != null) {
                 throw new CinderException(
@@ -133,15 +135,16 @@ public final class EventEncoder {
                         locateRow(batch, result.fatalError()).formatMessage());
             }
             List<SkippedRecord> invalidRecords = result.rejectedRows().stream()
-                    .map(row -> locateRow(batch, row))
+                    .map(row -> locateRow(decoded.values(), row))
                     .toList();
             if (!tolerance.allowsSkipping() && !invalidRecords.isEmpty()) {
                 blockingRecord = invalidRecords.getFirst();
                 events.shortenSlice(getEventIndex(result.rejectedRows().getFirst()));
                 continue;
             }
-            LoadCounters counters =
-                    chunk.countRows().plus(new LoadCounters(0, 0, batch.countEmptyValues(), batch.getValueBytes()));
+            LoadCounters counters = chunk.countRows()
+                    .plus(new LoadCounters(
+                            0, decoded.invalidEvents().getRowCount(), batch.countEmptyValues(), batch.getValueBytes()));
             int eventCount = batch.getEventCount();
             int fittingCount = segments.stream()
                                     .map(EncodedSegment::partitionKey)
@@ -188,20 +191,14 @@ public final class EventEncoder {
         Runnable addSegments =
                 () -> transformer.transformBatch(rows, workspace.parser::getRowLine, output::encodeBatch);
         workspace.parser.setNextExclusion(transformer::excludeRow);
-        ChangeOptions.Debezium debezium =
-                mapping.getInputPlan().getOptions().changes().debezium();
-        var invalidEvents = new RejectionLog();
-        EventBatch decoded = debezium == null
-                ? batch
-                : batch.decodeValues(new DebeziumDecoder(mapping.getSchema(), debezium), invalidEvents);
-        ParseResult result = decoded.parseValues(
+        ParseResult result = batch.parseValues(
                 workspace.parser,
                 mapping.getInputPlan(),
                 rows,
                 workspace.getMaxRowCount(mapping.getSchema().columns().size()),
                 addSegments);
         addSegments.run();
-        return result.addRejections(invalidEvents);
+        return result;
     }
 
     /// A commit charges all its invalid rows to the window in which it starts. So it ends before an invalid record

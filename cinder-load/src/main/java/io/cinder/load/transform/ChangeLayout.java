@@ -84,7 +84,7 @@ final class ChangeLayout {
                 options.hiddenFieldNames().size() <= 1
                         && options.hiddenFieldNames().stream().allMatch(ChangeLayout::isConnectorFlag),
                 "For a key table, option hidden_columns can only be __DORIS_DELETE_SIGN__ or __op");
-        boolean isText = options.format() == InputFormat.CSV || options.format() == InputFormat.JSON;
+        boolean isText = options.format() == InputFormat.CSV || options.format().isReadAsJson();
         if (isText) {
             flagColumns.add(DeleteFlag.OUTPUT_COLUMN);
         }

@@ -8,6 +8,9 @@ public enum Feature {
     /// the plan step `Unnest`, and the aggregations `PERCENTILE_CONT` and `PERCENTILE_DISC`.
     ADDED_SYNTAX(FeatureLevel.LEVEL_4, "This syntax"),
 
+    /// File loads and routine loads with `format=avro`.
+    AVRO_JOBS(FeatureLevel.LEVEL_4, "A job that reads Avro"),
+
     /// `SnapshotManifest.featureLevel`, and manifests of format version 2.
     BACKUP_LEVELS(FeatureLevel.LEVEL_4, "This snapshot"),
 

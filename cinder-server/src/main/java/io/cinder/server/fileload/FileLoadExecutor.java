@@ -142,6 +142,8 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                     context.getListingMemory()::addBytes);
             files = plan.limitChangeTimes(source);
         }
+        // The extension of a file can imply its format.
+        plan.inputOptions().forEach(options -> JobOptions.checkEnabled(options, context));
         var spec = new FileLoadSpec(
                 plan.inputOptions(),
                 sourceProperties,

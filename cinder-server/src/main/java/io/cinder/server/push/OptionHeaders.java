@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /// Reads the options of a request from its headers. A name may have hyphens instead of underscores, because proxies
 /// such as nginx drop the headers that have underscores.
@@ -97,7 +98,7 @@ final class OptionHeaders {
     static Map<String, String> applyCharset(Map<String, String> headers) {
         String contentType = headers.getOrDefault("content-type", "");
         if (headers.containsKey("encoding")
-                || headers.getOrDefault("format", "").equalsIgnoreCase("parquet")
+                || Stream.of("parquet", "avro").anyMatch(headers.getOrDefault("format", "")::equalsIgnoreCase)
                 || !contentType.toLowerCase(Locale.ROOT).contains("charset")) {
             return headers;
         }

@@ -6,6 +6,7 @@ import io.cinder.format.ChildTable;
 import io.cinder.format.InputPlan;
 import io.cinder.format.OptionReader;
 import io.cinder.load.kafka.KafkaSettings;
+import io.cinder.load.kafka.RegistrySettings;
 import io.cinder.load.routine.EventEncoder;
 import io.cinder.load.routine.EventLog;
 import io.cinder.load.routine.FieldTypeCheck;
@@ -107,8 +108,7 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
                 .checkPrivilege(Privilege.ADMIN, databaseName, statement.table().name());
         TableDescriptor table = context.readTable(
                 new QualifiedName(databaseName, statement.table().name()));
-        Map<String, String> sourceProperties =
-                cipher.encryptValues(statement.settings().sourceProperties(), KafkaSettings::isSecret);
+        Map<String, String> sourceProperties = encryptSecrets(statement.settings());
         StartProperties start = StartProperties.extractFrom(sourceProperties);
         RoutineLoadSpec spec = RoutineLoadProperties.parseSpec(
                 JobDefaults.addCurrentDefaults(normalizeProperties(statement.settings())), sourceProperties);
@@ -142,8 +142,7 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
         context.getAccount()
                 .checkPrivilege(
                         Privilege.ADMIN, current.databaseName(), current.table().getName());
-        Map<String, String> sourceChanges =
-                cipher.encryptValues(statement.settings().sourceProperties(), KafkaSettings::isSecret);
+        Map<String, String> sourceChanges = encryptSecrets(statement.settings());
         StartProperties start = StartProperties.extractFrom(sourceChanges);
         if (!start.offsetsByPartition().isEmpty()) {
             // As in Doris, the list selects the partitions to reset, not those to consume.
@@ -196,6 +195,11 @@ public final class RoutineLoadExecutor implements StatementExecutor<RoutineLoadS
                 .forEach(each ->
                         context.getAccount().checkPrivilege(Privilege.LOAD, target.databaseName(), each.getName()));
         return target.listDefinitions();
+    }
+
+    private Map<String, String> encryptSecrets(RoutineLoadStatement.Settings settings) {
+        return cipher.encryptValues(
+                RegistrySettings.extractCredentials(settings.sourceProperties()), KafkaSettings::isSecret);
     }
 
     private static Map<String, String> normalizeProperties(RoutineLoadStatement.Settings settings) {

@@ -9,6 +9,7 @@ import io.cinder.format.InputFormat;
 import io.cinder.format.InputOptions;
 import io.cinder.format.OptionReader;
 import io.cinder.load.kafka.KafkaSettings;
+import io.cinder.load.kafka.RegistrySettings;
 import io.cinder.protocol.routine.RoutineLoadSpec;
 import java.util.Collection;
 import java.util.HashSet;
@@ -49,7 +50,10 @@ final class RoutineLoadProperties {
         checkNames(
                 "FROM KAFKA",
                 sourceProperties.keySet(),
-                Iterables.concat(List.of(KafkaSettings.BROKER_LIST, TOPIC, PARTITIONS), KafkaSettings.PROPERTY_NAMES));
+                Iterables.concat(
+                        List.of(KafkaSettings.BROKER_LIST, TOPIC, PARTITIONS),
+                        KafkaSettings.PROPERTY_NAMES,
+                        RegistrySettings.PROPERTY_NAMES));
         var reader = new OptionReader(properties);
         BATCH_BOUND_MINIMUMS.forEach((name, minimum) -> reader.findInteger(minimum, Long.MAX_VALUE, name));
         InputOptions input = InputOptions.parse(properties, InputDialect.NATIVE);
@@ -57,7 +61,12 @@ final class RoutineLoadProperties {
                 || input.needsDecoding()
                 || input.skippedLineCount() > 0
                 || input.headerLineCount() > 0) {
-            throw createError("Records must be UTF-8 with format csv or json, without header lines or compress_type");
+            throw createError(
+                    "Records must be UTF-8 with format csv or json, or have format avro, without header lines or compress_type");
+        }
+        if (RegistrySettings.parseSettings(sourceProperties).isPresent() != (input.format() == InputFormat.AVRO)) {
+            throw createError(
+                    "The property format=avro and %s in FROM KAFKA require each other".formatted(RegistrySettings.URL));
         }
         String topic = sourceProperties.getOrDefault(TOPIC, "");
         if (!TOPIC_NAME.matcher(topic).matches()

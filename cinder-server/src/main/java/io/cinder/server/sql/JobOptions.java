@@ -25,6 +25,9 @@ public final class JobOptions {
 
     /// Throws if the cluster can have a node that does not know one of `options`, whose names are normalized.
     public static void checkEnabled(Map<String, String> options, StatementContext context) {
+        if ("avro".equalsIgnoreCase(options.get("format"))) {
+            Feature.AVRO_JOBS.checkEnabled(context.readCatalog().featureLevel());
+        }
         if (!Collections.disjoint(options.keySet(), LEVEL_4_NAMES)
                 || Boolean.parseBoolean(options.get("empty_field_as_null"))) {
             Feature.INPUT_CONTRACTS.checkEnabled(context.readCatalog().featureLevel());

@@ -30,6 +30,11 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.avro.Schema;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStream;
 import org.junit.jupiter.api.Test;
@@ -146,6 +151,33 @@ class FileLoadTest {
                 .withOptions(Map.of("format", "parquet"));
         assertThatThrownBy(() -> cluster.getClient().pushBatch(deletions)).hasMessageContaining("delete flag __op");
         assertThat(cluster.queryRows(database, TOTALS)).containsExactly("250000|" + 5 * (49_999L * 50_000 / 2));
+    }
+
+    @Test
+    void splitsAndPushesAnAvroFile() throws IOException {
+        Schema schema = new Schema.Parser().parse("""
+                {"type":"record","name":"sale","fields":[{"name":"id","type":"long"},
+                  {"name":"sold_on","type":{"type":"int","logicalType":"date"}},{"name":"note","type":"string"}]}""");
+        try (var writer = new DataFileWriter<>(new GenericDatumWriter<>(schema))) {
+            writer.setCodec(CodecFactory.snappyCodec())
+                    .create(schema, directory.resolve("a.avro").toFile());
+            for (long id = 0; id < 200_000; id++) {
+                writer.append(new GenericRecordBuilder(schema)
+                        .set("id", id)
+                        .set("sold_on", 20_819)
+                        .set("note", "n".repeat(id == 150_000 ? 33 : 3))
+                        .build());
+            }
+        }
+        String statement =
+                "LOAD LABEL nightly (DATA INFILE ('DIRECTORY/*') INTO TABLE sales) PROPERTIES ('split_size' = '100000'";
+        assertThat(runJob(statement + ")").errorMessage()).contains("line 150001");
+        assertThat(runJob(statement + ", 'max_filter_ratio' = '0.1')").state()).isEqualTo("FINISHED");
+
+        cluster.getClient()
+                .pushBatch(Push.ofFile(database, "sales", "pushed", directory.resolve("a.avro"))
+                        .withOptions(Map.of("format", "avro", "max_filter_ratio", "0.1")));
+        assertThat(cluster.queryRows(database, TOTALS)).containsExactly("399998|" + 2 * (199_999L * 100_000 - 150_000));
     }
 
     @Test
