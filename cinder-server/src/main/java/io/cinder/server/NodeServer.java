@@ -289,7 +289,9 @@ public final class NodeServer {
         var rejectedRows = new RejectedRowLog(node);
         process.callOnStop(rejectedRows::flushWrites);
         rejectedRows.registerRoutes(router);
-        router.setAuthenticationListener(new SlowNodeHeader(node)::addHeader);
+        var slowNodes = new SlowNodeHeader(node);
+        process.environment.scheduler().execute(() -> storage.addHeartbeatListener(slowNodes::recordHeartbeat));
+        router.setAuthenticationListener(slowNodes::addHeader);
         ConsoleRoutes.registerRoutes(router);
         process.createOnEventLoop(() -> new PushStatistics(node, process.registry))
                 .registerRoutes(router);

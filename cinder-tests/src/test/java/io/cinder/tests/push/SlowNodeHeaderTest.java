@@ -18,7 +18,7 @@ class SlowNodeHeaderTest {
     private static final String BODY = ("x".repeat(99) + "\n").repeat(ROW_COUNT);
 
     @Test
-    void namesStarvedNodeInResponsesOfAnother() throws IOException {
+    void namesStarvedAndSilentNodesInResponsesOfAnother() throws IOException {
         try (TestCluster cluster = TestCluster.start(options -> {
             options.coordinatorCount = 1;
             options.nodeCount = 3;
@@ -44,6 +44,14 @@ class SlowNodeHeaderTest {
             int expectedRowCount = pushCount.join() * ROW_COUNT;
             assertThat(cluster.queryRows(database, "SELECT COUNT(*) FROM notes"))
                     .containsExactly(String.valueOf(expectedRowCount));
+
+            LocalProcess silent = cluster.getNodes().getLast();
+            silent.kill();
+            Waits.waitUntil(
+                    "the silent node is named",
+                    TestCluster.TIMEOUT,
+                    () -> (readHeader(cluster, database) + ",")
+                            .contains(silent.getHttpUrl().getAuthority() + "=1,"));
         }
     }
 
