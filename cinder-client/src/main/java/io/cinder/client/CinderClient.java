@@ -176,15 +176,17 @@ public final class CinderClient implements AutoCloseable {
         try {
             HttpResponse<byte[]> response =
                     receiveResponse(request.uri(nodeUrl.resolve(path)).build(), timer);
-            nodes.recordSuccess(
-                    nodeUrl, response.headers().firstValue(NodeShares.HEADER).orElse(""));
+            nodes.getShares()
+                    .recordResponse(
+                            nodeUrl,
+                            response.headers().firstValue(NodeShares.HEADER).orElse(""));
             return response;
         } catch (ConnectException | HttpConnectTimeoutException failure) {
-            nodes.recordFailure(nodeUrl);
+            nodes.getShares().recordFailure(nodeUrl);
             throw new ClientException(ClientException.CONNECTION_FAILED, "Cannot connect to " + nodeUrl, true, failure);
         } catch (IOException failure) {
             timer.checkBody();
-            nodes.recordFailure(nodeUrl);
+            nodes.getShares().recordFailure(nodeUrl);
             throw new ClientException(
                     ClientException.NO_RESPONSE, "No response from %s: %s".formatted(nodeUrl, failure), true, failure);
         }

@@ -1,19 +1,12 @@
 package io.cinder.client;
 
 import java.net.URI;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 
 /// Selects nodes round-robin, skips those that failed recently, and gives slow ones their [NodeShares]. Thread-safe.
 final class NodeSelector {
-    /// A paused node costs a whole attempt timeout, so it is tried again about once per default timeout.
-    private static final Duration EXCLUSION_PERIOD = Duration.ofSeconds(30);
-
     private final List<URI> nodeUrls;
-    private final Map<URI, Long> failureNanoTimes = new HashMap<>();
     private final NodeShares shares = new NodeShares();
     private int index;
 
@@ -27,8 +20,7 @@ final class NodeSelector {
         int fallbackStep = 0;
         for (int step = 1; step <= nodeUrls.size(); step++) {
             URI nodeUrl = nodeUrls.get((index + step) % nodeUrls.size());
-            Long failureNanoTime = failureNanoTimes.get(nodeUrl);
-            if (failureNanoTime == null || System.nanoTime() - failureNanoTime > EXCLUSION_PERIOD.toNanos()) {
+            if (!shares.hasFailedRecently(nodeUrl)) {
                 if (shares.drawAcceptance(nodeUrl)) {
                     return advanceIndex(step);
                 }
@@ -43,12 +35,7 @@ final class NodeSelector {
         return nodeUrls.get(index);
     }
 
-    synchronized void recordFailure(URI nodeUrl) {
-        failureNanoTimes.put(nodeUrl, System.nanoTime());
-    }
-
-    synchronized void recordSuccess(URI nodeUrl, String slowNodesHeader) {
-        shares.recordResponse(slowNodesHeader);
-        failureNanoTimes.remove(nodeUrl);
+    NodeShares getShares() {
+        return shares;
     }
 }

@@ -19,22 +19,22 @@ class NodeSelectorTest {
 
     @Test
     void givesSlowNodesTheirSharesUntilAResponseOmitsThem() {
-        selector.recordSuccess(THIRD, "node-1:8040=10,[::1]:8040=50,unknown:1=1,malformed");
+        selector.getShares().recordResponse(THIRD, "node-1:8040=10,[::1]:8040=50,unknown:1=1,malformed");
 
         // The bounds are over ten standard deviations from the means.
         Map<URI, Long> counts = countSelections(160_000);
         assertThat(counts.get(FIRST)).isBetween(8_500L, 11_500L);
         assertThat(counts.get(SECOND)).isBetween(47_000L, 53_000L);
 
-        selector.recordSuccess(THIRD, "");
+        selector.getShares().recordResponse(THIRD, "");
         assertThat(countSelections(300).values()).containsExactly(100L, 100L, 100L);
     }
 
     @Test
     void prefersSlowNodeToFailedOnes() {
-        selector.recordSuccess(FIRST, "node-1:8040=1");
-        selector.recordFailure(SECOND);
-        selector.recordFailure(THIRD);
+        selector.getShares().recordResponse(FIRST, "node-1:8040=1");
+        selector.getShares().recordFailure(SECOND);
+        selector.getShares().recordFailure(THIRD);
 
         assertThat(countSelections(100)).containsOnlyKeys(FIRST);
     }

@@ -4,6 +4,7 @@ import io.cinder.bench.workload.SalesDatabase;
 import io.cinder.client.NodeShares;
 import io.cinder.tools.support.RawResponse;
 import java.net.SocketTimeoutException;
+import java.net.URI;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.concurrent.ThreadLocalRandom;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /// What the gateways, dashboards and producers of one client share. Thread-safe.
 ///
-/// @param shares null for a client that ignores which nodes are slow
+/// @param shares null for a client that ignores which nodes are slow or have failed
 /// @param newestSnapshot the highest log index that a response has shown, below which no later query may read
 /// @param recentReceiptId a receipt of an acknowledged batch
 record ClientContext(
@@ -24,6 +25,9 @@ record ClientContext(
         AtomicLong newestSnapshot,
         AtomicLong recentReceiptId) {
     static final String CONNECTION_FAILED = "CONNECTION_FAILED";
+
+    /// Ends the search if nearly all nodes are avoided.
+    private static final int MAX_DRAW_COUNT = 32;
 
     ClientContext(
             SalesDatabase database,
@@ -44,16 +48,25 @@ record ClientContext(
     }
 
     int drawNodeIndex() {
-        int nodeIndex;
-        do {
+        int nodeIndex = ThreadLocalRandom.current().nextInt(database.getNodeCount());
+        for (int drawCount = 1; drawCount < MAX_DRAW_COUNT && isAvoided(database.getNodeUrl(nodeIndex)); drawCount++) {
             nodeIndex = ThreadLocalRandom.current().nextInt(database.getNodeCount());
-        } while (shares != null && !shares.drawAcceptance(database.getNodeUrl(nodeIndex)));
+        }
         return nodeIndex;
     }
 
-    void recordResponse(RawResponse response) {
-        if (shares != null && response.hasSucceeded()) {
-            shares.recordResponse(response.slowNodes());
+    private boolean isAvoided(URI nodeUrl) {
+        return shares != null && (shares.hasFailedRecently(nodeUrl) || !shares.drawAcceptance(nodeUrl));
+    }
+
+    void recordResponse(int nodeIndex, RawResponse response) {
+        if (shares == null) {
+            return;
+        }
+        if (response.status() == RawResponse.NO_STATUS) {
+            shares.recordFailure(database.getNodeUrl(nodeIndex));
+        } else {
+            shares.recordResponse(database.getNodeUrl(nodeIndex), response.slowNodes());
         }
     }
 

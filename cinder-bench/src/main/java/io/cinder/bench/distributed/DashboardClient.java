@@ -76,7 +76,10 @@ record DashboardClient(ClientContext context, LiveDays days) {
     private RawResponse sendRequest(RawRequest request, Duration timeout) {
         int nodeIndex = context.drawNodeIndex();
         RawResponse response = context.database().getNode(nodeIndex).sendRequest(request, timeout);
-        context.recordResponse(response);
+        // A query can time out because of other nodes.
+        if (response.hasSucceeded() || getOutcome(response).equals(ClientContext.CONNECTION_FAILED)) {
+            context.recordResponse(nodeIndex, response);
+        }
         return getOutcome(response).equals(ClientContext.CONNECTION_FAILED)
                 ? context.database().getNode(nodeIndex + 1).sendRequest(request, timeout)
                 : response;

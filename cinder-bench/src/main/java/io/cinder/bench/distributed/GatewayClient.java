@@ -77,7 +77,7 @@ final class GatewayClient {
                 int nodeIndex = context.drawNodeIndex();
                 RawResponse response = push.sendStalledAttempt(
                         nodeIndex, 1, () -> lastByteNanos.set(System.nanoTime()), context.requestTimeout());
-                context.recordResponse(response);
+                context.recordResponse(nodeIndex, response);
                 if (!response.allowsRetry() || errorCodes.size() == MAX_ATTEMPT_COUNT) {
                     response.requireSuccess("The push with label=" + label);
                     recordPush(

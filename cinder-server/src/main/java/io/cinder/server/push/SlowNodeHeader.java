@@ -1,9 +1,9 @@
 package io.cinder.server.push;
 
-import io.cinder.protocol.membership.NodeState;
-import io.cinder.protocol.membership.NodeDescriptor;
 import com.google.common.net.HostAndPort;
 import io.cinder.protocol.membership.Heartbeat;
+import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.server.http.HttpExchange;
 import java.util.Comparator;
@@ -61,6 +61,7 @@ public final class SlowNodeHeader {
     private int computePercent(NodeDescriptor peer, Heartbeat.Response response) {
         return peer.state() != NodeState.ALIVE || response.silentNodeIds().contains(peer.getId())
                 ? SILENT_PERCENT
-                : (int) Math.ceil(FULL_PERCENT * node.peerHealth().getSlowNodes().getShare(peer.getId()));
+                : (int) Math.ceil(
+                        FULL_PERCENT * node.peerHealth().getSlowNodes().getShare(peer.getId()));
     }
 }
