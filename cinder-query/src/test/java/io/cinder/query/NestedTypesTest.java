@@ -67,6 +67,7 @@ class NestedTypesTest {
             array_sum([1.5, NULL, 2]), array_avg([1, 2]), array_min(['b', 'a']), array_max([9, 10]), array_sum([]) => 3.5|1.5|a|10|NULL
             array_slice([1, 2, 3], 2), array_slice([1, 2, 3], -2, 1), array_slice([1], 5), array_concat([1], [], [2.5]) => [2,3]|[2]|[]|[1.0,2.5]
             array_join([1, NULL, 2], '-'), array_join(['a', NULL], '-', '?'), split('a,,b,', ','), split('é!', '') => 1-2|a-?|["a","","b",""]|["é","!"]
+            array_max(CAST('[1, "NaN"]' AS ARRAY<DOUBLE>)), array_sum(CAST('["Infinity"]' AS ARRAY<FLOAT>)), get_json_double('"NaN"', '$') => NaN|Infinity|NaN
             arrays_overlap([1, 2], [2.0]), array_contains_all([1, 2], [2, 3]) => true|false
             map(1, 'a', 2, NULL), map{'a': 1}, {'a': [1]}, map(), map_from_arrays([1], [2]) => {"1":"a","2":null}|{"a":1}|{"a":[1]}|{}|{"1":2}
             map(1, 'a')[1], map(2, 'a')[1.5], map(1, 'a')['1'], map(1.5, 'a')[1.50], map('"', 1)['"'], map(TRUE, 1)[2] => a|NULL|a|a|1|NULL

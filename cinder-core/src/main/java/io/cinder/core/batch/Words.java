@@ -61,6 +61,12 @@ public final class Words {
         return matchFirstBelow(word ^ pattern, 1);
     }
 
+    /// Matches exactly the bytes that equal those of `pattern`.
+    public static long matchAll(long word, long pattern) {
+        long difference = word ^ pattern;
+        return ~(((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference) & HIGH_BITS;
+    }
+
     /// Matches the bytes below `bound`, which is at most 128. Only the lowest match is exact.
     public static long matchFirstBelow(long word, int bound) {
         return (word - bound * LOW_BITS) & ~word & HIGH_BITS;

@@ -1,5 +1,6 @@
 package io.cinder.core.json;
 
+import io.cinder.core.batch.Words;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cinder.core.schema.DataType;
@@ -45,7 +46,11 @@ public final class JsonBuffer {
 
     public void appendBytes(byte[] source, int start, int end) {
         reserveBytes(end - start);
-        System.arraycopy(source, start, bytes, length, end - start);
+        if (source.length - start >= 2 * Long.BYTES) {
+            Words.copyPadded(source, start, bytes, length, end - start);
+        } else {
+            System.arraycopy(source, start, bytes, length, end - start);
+        }
         length += end - start;
     }
 

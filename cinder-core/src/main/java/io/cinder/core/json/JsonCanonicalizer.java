@@ -54,9 +54,7 @@ public final class JsonCanonicalizer {
             memberStarts = new int[children.length];
             memberEnds = new int[children.length];
             for (int index = 0; index < children.length; index++) {
-                var prefix = new JsonBuffer();
-                prefix.appendString(type.fields().get(index).name());
-                prefixes[index] = (prefix + ":").getBytes(UTF_8);
+                prefixes[index] = JsonText.encodePrefix(type.fields().get(index));
                 fieldIndexes.put(type.fields().get(index).name(), index);
                 fieldIndexes.putIfAbsent(DataType.formatPositionalName(index), index);
             }
@@ -108,7 +106,11 @@ public final class JsonCanonicalizer {
             lexer.copyScalar();
         } else if (!node.type.isNested()) {
             int start = output.getLength();
-            copyValue(JSON_NODE, depth);
+            if (first == '[' || first == '{') {
+                copyValue(JSON_NODE, depth);
+            } else {
+                lexer.copyScalar();
+            }
             convertScalar(node.type, start);
         } else if (first != '[' && first != '{' && kind == TypeKind.JSON) {
             lexer.copyScalar();

@@ -1,5 +1,6 @@
 package io.cinder.core.json;
 
+import io.cinder.core.batch.Words;
 import com.google.common.base.Utf8;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -27,6 +28,10 @@ final class JsonLexer {
 
     /// Skips whitespace, and returns the next byte, or 0 at the end.
     byte peekToken() {
+        return position < end && input[position] > ' ' ? input[position] : skipWhitespace();
+    }
+
+    private byte skipWhitespace() {
         for (; position < end; position++) {
             byte next = input[position];
             if (next > ' ' || (next != ' ' && next != '\n' && next != '\r' && next != '\t')) {
@@ -49,8 +54,8 @@ final class JsonLexer {
                 || !Arrays.equals(input, position, position + expected.length, expected, 0, expected.length)) {
             return false;
         }
+        output.appendBytes(input, position, position + expected.length);
         position += expected.length;
-        output.appendBytes(expected);
         return true;
     }
 
@@ -129,20 +134,21 @@ final class JsonLexer {
     }
 
     private void skipDigits(String expected) throws InvalidJsonException {
-        int digitStart = position;
-        while (position < end && input[position] >= '0' && input[position] <= '9') {
-            position++;
+        int next = position;
+        while (next < end && input[next] >= '0' && input[next] <= '9') {
+            next++;
         }
-        if (position == digitStart) {
+        if (next == position) {
             throw createError(expected);
         }
+        position = next;
     }
 
     private void copyString() throws InvalidJsonException {
         int plainStart = position++;
         while (true) {
             int highBits = 0;
-            int next = position;
+            int next = skipAsciiWords();
             for (; next < end && !JsonBuffer.needsEscape(input[next]); next++) {
                 highBits |= input[next];
             }
@@ -161,6 +167,16 @@ final class JsonLexer {
             output.appendCodePoint(readCodePoint());
             plainStart = position;
         }
+    }
+
+    /// Returns an offset from `position` on, before which the string has only ASCII characters without an escape.
+    private int skipAsciiWords() {
+        int next = position;
+        for (int plainCount = Long.BYTES; plainCount == Long.BYTES && end - next >= Long.BYTES; next += plainCount) {
+            long word = Words.readWord(input, next);
+            plainCount = Words.getFirstIndex(JsonText.matchQuoteOrBackslash(word) | Words.matchFirstBelow(word, ' ') | (word & Words.HIGH_BITS));
+        }
+        return next;
     }
 
     private int readCodePoint() throws InvalidJsonException {

@@ -17,8 +17,22 @@ public final class JsonText {
 
     private static final long QUOTES = Words.broadcastByte('"');
     private static final long BACKSLASHES = Words.broadcastByte('\\');
+    private static final long COMMAS = Words.broadcastByte(',');
+    private static final long OPENING_BRACES = Words.broadcastByte('{');
+    private static final long CLOSING_BRACES = Words.broadcastByte('}');
+
+    /// The bit in which a square bracket differs from a brace.
+    private static final long CASE_BITS = Words.broadcastByte(0x20);
 
     private JsonText() {}
+
+    /// Returns the canonical key of a field, and its colon.
+    public static byte[] encodePrefix(DataType.Field field) {
+        var prefix = new JsonBuffer();
+        prefix.appendString(field.name());
+        prefix.appendByte(':');
+        return Arrays.copyOf(prefix.getBytes(), prefix.getLength());
+    }
 
     /// Returns the bytes of canonical `text` with the padding that this class needs. The padding is zero.
     public static byte[] encodePadded(String text) {
@@ -36,20 +50,41 @@ public final class JsonText {
         if (first == '"') {
             return skipString(text, start);
         }
-        int position = start + 1;
-        if (!isOpeningBracket(first)) {
-            while (text[position] != ',' && !isClosingBracket(text[position])) {
-                position++;
+        return isOpeningBracket(first) ? skipCollection(text, start) : skipBareValue(text, start);
+    }
+
+    private static int skipBareValue(byte[] text, int start) {
+        for (int position = start; ; position += Long.BYTES) {
+            long word = Words.readWord(text, position);
+            long ends = Words.matchFirst(word, COMMAS) | Words.matchFirst(word | CASE_BITS, CLOSING_BRACES);
+            if (ends != 0) {
+                return position + Words.getFirstIndex(ends);
             }
-            return position;
         }
+    }
+
+    /// Stops only at brackets and backslashes. The number of quotes before one tells whether it is in a string.
+    private static int skipCollection(byte[] text, int start) {
+        int position = start + 1;
+        int quoteCount = 0;
         for (int depth = 1; depth > 0; ) {
-            byte next = text[position];
-            if (next == '"') {
-                position = skipString(text, position);
-            } else {
-                depth += isOpeningBracket(next) ? 1 : isClosingBracket(next) ? -1 : 0;
+            long word = Words.readWord(text, position);
+            long quotes = Words.matchAll(word, QUOTES);
+            long stops = Words.matchFirst(word | CASE_BITS, OPENING_BRACES)
+                    | Words.matchFirst(word | CASE_BITS, CLOSING_BRACES)
+                    | Words.matchFirst(word, BACKSLASHES);
+            if (stops == 0) {
+                quoteCount += Long.bitCount(quotes);
+                position += Long.BYTES;
+                continue;
+            }
+            quoteCount += Long.bitCount(quotes & (Long.lowestOneBit(stops) - 1));
+            position += Words.getFirstIndex(stops);
+            byte stop = text[position++];
+            if (stop == '\\') {
                 position++;
+            } else if (quoteCount % 2 == 0) {
+                depth += isOpeningBracket(stop) ? 1 : -1;
             }
         }
         return position;
@@ -154,12 +189,15 @@ public final class JsonText {
 
     private static int findQuoteOrBackslash(byte[] text, int start) {
         for (int position = start; ; position += Long.BYTES) {
-            long word = Words.readWord(text, position);
-            long matches = Words.matchFirst(word, QUOTES) | Words.matchFirst(word, BACKSLASHES);
+            long matches = matchQuoteOrBackslash(Words.readWord(text, position));
             if (matches != 0) {
                 return position + Words.getFirstIndex(matches);
             }
         }
+    }
+
+    static long matchQuoteOrBackslash(long word) {
+        return Words.matchFirst(word, QUOTES) | Words.matchFirst(word, BACKSLASHES);
     }
 
     private static boolean isOpeningBracket(byte value) {

@@ -131,7 +131,7 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> fiel
     }
 
     public boolean isNested() {
-        return kind == TypeKind.JSON || !fields.isEmpty();
+        return kind == TypeKind.JSON || kind == TypeKind.ARRAY || kind == TypeKind.MAP || kind == TypeKind.STRUCT;
     }
 
     /// Returns the type of the elements of an ARRAY, or of the values of a MAP.

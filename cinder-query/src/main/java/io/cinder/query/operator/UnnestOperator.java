@@ -45,6 +45,9 @@ final class UnnestOperator implements Operator {
     /// The number of results of the current row so far.
     private long ordinal;
 
+    /// The size of the last batch's elements, which saves the next one from growing its dictionaries.
+    private long lastTextBytes;
+
     UnnestOperator(Operator input, PlanNode.Unnest plan, ExecutionContext context) {
         this.input = input;
         this.plan = plan;
@@ -66,6 +69,11 @@ final class UnnestOperator implements Operator {
             arrays = Evaluator.projectBatch(evaluators, batch).getVectors().toArray(StringVector[]::new);
         }
         ColumnBatch added = ColumnBatch.create(addedTypes, BATCH_ROW_COUNT);
+        for (int index = 0; index < arrays.length; index++) {
+            if (added.getVector(index) instanceof StringVector elements) {
+                elements.getDictionary().ensureCapacity(BATCH_ROW_COUNT, (int) lastTextBytes / arrays.length);
+            }
+        }
         int count = 0;
         long textBytes = 0;
         while (row < rows.getRowCount() && count < BATCH_ROW_COUNT && textBytes < MAX_BATCH_TEXT_BYTES) {
@@ -88,6 +96,7 @@ final class UnnestOperator implements Operator {
                 ordinal = 0;
             }
         }
+        lastTextBytes = textBytes;
         List<ColumnVector> vectors = new ArrayList<>(
                 Vectors.gatherRows(rows, Arrays.copyOf(sourceRows, count)).getVectors());
         vectors.addAll(added.getVectors());

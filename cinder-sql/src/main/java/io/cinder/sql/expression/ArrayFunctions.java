@@ -117,16 +117,15 @@ final class ArrayFunctions {
             return filterItems(row, item -> keys.add(NestedItems.getEqualityKey(item)));
         });
         registry.addInternalFunction("$sort_items", () -> ArrayFunctions::sortItems);
+        // These return text, because a NaN as a number would count as an overflow.
         registry.addInternalFunction(
                 "$min_item",
                 () -> row -> streamValues(row, row.resultType())
-                        .min(Casts::compareValues)
-                        .orElse(null));
+                        .min(Casts::compareValues).map(Values::formatValue).orElse(null));
         registry.addInternalFunction(
                 "$max_item",
                 () -> row -> streamValues(row, row.resultType())
-                        .max(Casts::compareValues)
-                        .orElse(null));
+                        .max(Casts::compareValues).map(Values::formatValue).orElse(null));
         registry.addInternalFunction("$sum_items", () -> ArrayFunctions::sumItems);
         registry.addInternalFunction(
                 "$count_values", () -> row -> streamValues(row, STRING).count());

@@ -179,7 +179,7 @@ public final class JsonFunctions {
             }
             Object converted = Casts.castValue(value, type);
             if (type.equals(DOUBLE) || converted.equals(value) || Casts.compareValues(value, converted) == 0) {
-                return converted;
+                return Casts.isNonFinite(converted) ? text : converted;
             }
         } catch (CinderException _) {
             // The text is no number, or is out of range.

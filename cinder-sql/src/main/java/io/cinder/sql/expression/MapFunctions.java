@@ -123,7 +123,7 @@ final class MapFunctions {
                             .formatted(call.get(1), struct.type()));
         }
         return createCall(
-                NestedKernels.ITEM_AT, fields.get((int) index).type(), struct, Constant.of(index + 1, BIGINT));
+                NestedKernels.FIELD_AT, fields.get((int) index).type(), struct, Constant.of(index, BIGINT));
     }
 
     /// @param pairs each key and then its value

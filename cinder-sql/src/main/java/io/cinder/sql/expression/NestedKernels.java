@@ -23,8 +23,11 @@ final class NestedKernels implements Evaluator {
     /// The number of elements or members, and 1 for another JSON value.
     static final String COUNT_ITEMS = "$count_items";
 
-    /// The element or the field at an index from 1, or from -1 for the last one.
+    /// The element at an index from 1, or from -1 for the last one.
     static final String ITEM_AT = "$item_at";
+
+    /// The field of a STRUCT at an index from 0.
+    static final String FIELD_AT = "$field_at";
 
     /// The value of a MAP for the text of a key.
     static final String LOOKUP = "$lookup";
@@ -40,6 +43,7 @@ final class NestedKernels implements Evaluator {
     private static final Map<String, RowFunction> FUNCTIONS = Map.of(
             COUNT_ITEMS, NestedKernels::countItems,
             ITEM_AT, NestedKernels::selectItem,
+            FIELD_AT, NestedKernels::selectField,
             LOOKUP, NestedKernels::lookUpKey,
             EXTRACT, NestedKernels::extractPath);
 
@@ -48,6 +52,10 @@ final class NestedKernels implements Evaluator {
     private final StringMeter meter;
     private final WorkMeter work;
     private final JsonBuffer scratch = new JsonBuffer();
+
+    /// For a STRUCT, the bytes from the start of each member to its value.
+    private final int[] prefixLengths;
+
     private @Nullable PathExpression path;
     private int foundValue;
 
@@ -61,6 +69,7 @@ final class NestedKernels implements Evaluator {
         this.call = call;
         this.meter = meter;
         this.work = work;
+        prefixLengths = call.arguments().getFirst().type().fields().stream().mapToInt(field -> JsonText.encodePrefix(field).length).toArray();
         result = ColumnVector.create(call.type(), 0);
         selectors = result;
     }
@@ -107,6 +116,15 @@ final class NestedKernels implements Evaluator {
         storeItem(
                 text,
                 index == 0 ? JsonText.NOT_FOUND : PathExpression.findItem(text, start, index - (index > 0 ? 1 : 0)));
+    }
+
+    private void selectField(byte[] text, int start, int unusedEnd) {
+        long fieldIndex = ((LongVector) selectors).getValues()[row];
+        int value = start + 1 + prefixLengths[0];
+        for (int index = 1; index <= fieldIndex; index++) {
+            value = JsonText.skipValue(text, value) + 1 + prefixLengths[index];
+        }
+        storeItem(text, value);
     }
 
     private void lookUpKey(byte[] text, int start, int unusedEnd) {
