@@ -39,6 +39,7 @@ final class ChildTablesParser {
             "skip_unknown_keys",
             "date_order",
             "truncate_timestamps",
+            "parse_json_strings",
             "timezone",
             "time_zone");
 

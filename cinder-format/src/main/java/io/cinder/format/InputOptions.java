@@ -195,7 +195,7 @@ public record InputOptions(
         appendOption(form, "thousands_separator", valueSyntax.thousandsSeparator(), null);
         appendOption(form, "date_order", valueSyntax.dateOrder(), DateOrder.YMD);
         appendOption(form, "time_rounding", valueSyntax.timeRounding(), RoundingMode.UNNECESSARY);
-        appendOption(form, "parse_json_strings", valueSyntax.parsesJsonStrings(), false);
+        appendOption(form, "parse_json_strings", valueSyntax.parsesJsonStrings(), null);
         appendOption(form, "timezone", timeZone == null ? null : timeZone.normalized(), null);
         childTables.forEach(
                 child -> appendOption(form, "child_table", child.getCanonicalForm(normalizeExpression), null));

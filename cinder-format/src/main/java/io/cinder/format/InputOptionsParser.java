@@ -268,7 +268,9 @@ final class InputOptionsParser {
                 dateOrder,
                 groupingCheck,
                 reader.findFlag("truncate_timestamps").orElse(false) ? RoundingMode.DOWN : RoundingMode.UNNECESSARY,
-                reader.findFlag("parse_json_strings").orElse(false));
+                // Debezium sends the value of a JSON column as its text.
+                reader.findFlag("parse_json_strings")
+                        .orElse(ChangeOptions.parse(reader).debezium() == null ? null : Boolean.TRUE));
     }
 
     private static InputFormat parseFormat(String name) {

@@ -180,7 +180,15 @@ class NestedValueTest {
                 {"c0": null}
                 """;
 
-        assertThat(parse(createPlan(columns, "format=json"), input).getValidRows())
+        assertThat(parse(createPlan(columns, "format=json"), input).formatOnlyRejection())
+                .contains("line 2, column c0", "parse_json_strings");
+        assertThat(parse(createPlan(columns, "format=json"), "{\"c0\": \"17\"}").getValidRows())
+                .containsExactly(Arrays.asList("\"17\"", null));
+        assertThat(parse(createPlan(columns, "format=json", "envelope=debezium"), input)
+                        .getValidRows())
+                .contains(List.of("[1]", "[2]"));
+        assertThat(parse(createPlan(columns, "format=json", "parse_json_strings=false"), input)
+                        .getValidRows())
                 .containsExactly(
                         List.of("{\"a\":1.0}", "[1,null]"), List.of("\"[1]\"", "[2]"), Arrays.asList(null, null));
         assertThat(parse(createPlan(columns, "format=json", "parse_json_strings=true"), input)

@@ -68,6 +68,7 @@ class NestedTypesTest {
             array_slice([1, 2, 3], 2), array_slice([1, 2, 3], -2, 1), array_slice([1], 5), array_concat([1], [], [2.5]) => [2,3]|[2]|[]|[1.0,2.5]
             array_join([1, NULL, 2], '-'), array_join(['a', NULL], '-', '?'), split('a,,b,', ','), split('é!', '') => 1-2|a-?|["a","","b",""]|["é","!"]
             array_max(CAST('[1, "NaN"]' AS ARRAY<DOUBLE>)), array_sum(CAST('["Infinity"]' AS ARRAY<FLOAT>)), get_json_double('"NaN"', '$') => NaN|Infinity|NaN
+            reverse([1, [2][1], NULL]), concat([1], [2]), length(CAST([1] AS STRING)) => [null,2,1]|[1,2]|3
             arrays_overlap([1, 2], [2.0]), array_contains_all([1, 2], [2, 3]) => true|false
             map(1, 'a', 2, NULL), map{'a': 1}, {'a': [1]}, map(), map_from_arrays([1], [2]) => {"1":"a","2":null}|{"a":1}|{"a":[1]}|{}|{"1":2}
             map(1, 'a')[1], map(2, 'a')[1.5], map(1, 'a')['1'], map(1.5, 'a')[1.50], map('"', 1)['"'], map(TRUE, 1)[2] => a|NULL|a|a|1|NULL
@@ -99,6 +100,7 @@ class NestedTypesTest {
             SELECT title, SUM(l.amount) FROM r, UNNEST(lines) l JOIN p ON p.sku = l.sku GROUP BY title ORDER BY 1 => apple|5.50; bread|-0.25
             SELECT id FROM r WHERE EXISTS (SELECT 1 FROM UNNEST(lines) l WHERE l.sku = 'B') => 1
             SELECT id, (SELECT SUM(l.amount) FROM UNNEST(r.lines) l) FROM r ORDER BY id => 1|4.25; 2|NULL; 3|NULL; 4|1.00
+            SELECT id, (SELECT COUNT(*) FROM p WHERE p.sku < l.sku) FROM r, UNNEST(lines) l WHERE l.amount < 2 ORDER BY id => 1|1; 4|0
             SELECT (SELECT tags FROM r WHERE id = 4), MAX_BY(tags, id), ANY_VALUE([1]) FROM r => {"x":2}|{"x":2}|[1]
             SELECT ARRAY_AGG(tags['x'] ORDER BY id DESC), ARRAY_AGG(DISTINCT customer.tier ORDER BY customer.tier), ARRAY_AGG(tags) FILTER (WHERE id = 3), ARRAY_AGG(id) FILTER (WHERE id = 0) FROM r => [2,null,null,1]|[null,"gold"]|[null]|NULL
             SELECT x FROM (SELECT 1 n, [1] x UNION ALL SELECT 2, [2.5] UNION ALL SELECT 3, NULL) u ORDER BY n => [1.0]; [2.5]; NULL
@@ -126,6 +128,8 @@ class NestedTypesTest {
             SELECT GREATEST(lines, lines) FROM r => not supported in greatest
             SELECT doc FROM r UNION SELECT doc FROM r => not supported in UNION
             SELECT array_sort(lines) FROM r => type STRUCT is not supported in the elements of array_sort
+            SELECT length(lines) FROM r => type ARRAY is not supported in function 'length'
+            SELECT concat_ws(',', lines) FROM r => must be of type ARRAY
             SELECT customer.city FROM r => Field 'city' not found
             SELECT id.x FROM r => Cannot read field 'x'
             SELECT r.absent.x FROM r => Column 'absent' not found in table 'r'

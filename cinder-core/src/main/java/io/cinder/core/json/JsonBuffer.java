@@ -1,8 +1,8 @@
 package io.cinder.core.json;
 
-import io.cinder.core.batch.Words;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cinder.core.batch.Words;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.Values;
 import java.math.BigDecimal;

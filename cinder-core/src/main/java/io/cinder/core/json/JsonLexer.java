@@ -1,7 +1,7 @@
 package io.cinder.core.json;
 
-import io.cinder.core.batch.Words;
 import com.google.common.base.Utf8;
+import io.cinder.core.batch.Words;
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -174,7 +174,8 @@ final class JsonLexer {
         int next = position;
         for (int plainCount = Long.BYTES; plainCount == Long.BYTES && end - next >= Long.BYTES; next += plainCount) {
             long word = Words.readWord(input, next);
-            plainCount = Words.getFirstIndex(JsonText.matchQuoteOrBackslash(word) | Words.matchFirstBelow(word, ' ') | (word & Words.HIGH_BITS));
+            plainCount = Words.getFirstIndex(
+                    JsonText.matchQuoteOrBackslash(word) | Words.matchFirstBelow(word, ' ') | (word & Words.HIGH_BITS));
         }
         return next;
     }

@@ -1,23 +1,27 @@
 package io.cinder.core.json;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.Random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 class JsonTextTest {
-    private static final int[] CHARACTERS = "[]{},:\"\\|a\n\u0001é😀".codePoints().toArray();
+    private static final int[] CHARACTERS =
+            "[]{},:\"\\|a\n\u0001é😀".codePoints().toArray();
 
     private final Random random = new Random(1);
 
     @Test
     void findsEachElementWhateverItsStringsContain() throws InvalidJsonException {
         for (int round = 0; round < 5_000; round++) {
-            List<String> elements = Stream.generate(() -> createValue(3)).limit(random.nextInt(4)).toList();
+            List<String> elements = Stream.generate(() -> createValue(3))
+                    .limit(random.nextInt(4))
+                    .toList();
             String array = "[" + String.join(",", elements) + "]";
             byte[] text = JsonText.encodePadded(array);
 
@@ -25,7 +29,8 @@ class JsonTextTest {
             assertThat(JsonText.countItems(text, 0)).isEqualTo(elements.size());
             for (int index = 0; index < elements.size(); index++) {
                 int start = JsonText.findItem(text, 0, index);
-                assertThat(new String(text, start, JsonText.skipValue(text, start) - start, UTF_8)).isEqualTo(elements.get(index));
+                assertThat(new String(text, start, JsonText.skipValue(text, start) - start, UTF_8))
+                        .isEqualTo(elements.get(index));
             }
         }
     }
@@ -36,7 +41,8 @@ class JsonTextTest {
             String characters = createCharacters();
             var text = new JsonBuffer();
             text.appendString(characters);
-            assertThat(JsonText.decodeText(text.getBytes(), 0, text.getLength())).isEqualTo(characters);
+            assertThat(JsonText.decodeText(text.getBytes(), 0, text.getLength()))
+                    .isEqualTo(characters);
         }
     }
 

@@ -5,6 +5,7 @@ import io.cinder.core.json.InvalidJsonException;
 import io.cinder.core.json.JsonBuffer;
 import io.cinder.core.json.JsonCanonicalizer;
 import io.cinder.core.schema.TypeKind;
+import io.cinder.format.scan.ByteSearch;
 import io.cinder.format.value.InvalidValueException;
 import io.cinder.format.value.ValueCaster;
 
@@ -19,12 +20,15 @@ final class NestedConverter implements FastConverter {
     /// Whether a string of JSON input is the value itself. Otherwise it holds the value's text.
     private final boolean keepsStrings;
 
+    private final boolean refusesAmbiguousStrings;
+
     NestedConverter(StringVector vector, StringInterner interner, ValueCaster caster) {
         this.vector = vector;
         this.interner = interner;
         canonicalizer = caster.createCanonicalizer(vector.getType());
-        keepsStrings =
-                vector.getType().kind() == TypeKind.JSON && !caster.syntax().parsesJsonStrings();
+        Boolean parsesStrings = caster.syntax().parsesJsonStrings();
+        keepsStrings = vector.getType().kind() == TypeKind.JSON && !Boolean.TRUE.equals(parsesStrings);
+        refusesAmbiguousStrings = parsesStrings == null;
     }
 
     @Override
@@ -41,6 +45,7 @@ final class NestedConverter implements FastConverter {
         JsonBuffer text;
         try {
             if (isJsonString && keepsStrings) {
+                checkUnambiguous(buffer, start, end);
                 quotedText.truncate(0);
                 quotedText.appendString(buffer, start, end);
                 text = canonicalizer.convertBytes(quotedText.getBytes(), 0, quotedText.getLength());
@@ -51,5 +56,15 @@ final class NestedConverter implements FastConverter {
             throw new InvalidValueException(invalid.getMessage());
         }
         vector.getCodes()[vectorRow] = interner.internString(text.getBytes(), 0, text.getLength());
+    }
+
+    /// Doris parses such a string and its connectors rely on that, but a JSON export means the string itself.
+    private void checkUnambiguous(byte[] buffer, int start, int end) throws InvalidValueException {
+        int first = ByteSearch.skipWhitespace(buffer, start, end);
+        if (refusesAmbiguousStrings && first < end && (buffer[first] == '{' || buffer[first] == '[')) {
+            throw new InvalidValueException(
+                    "the string may hold JSON text; set parse_json_strings to true to store the value "
+                            + "that it spells, or to false to store a JSON string");
+        }
     }
 }

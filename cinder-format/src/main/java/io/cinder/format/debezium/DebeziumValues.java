@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TableSchema;
@@ -63,16 +64,33 @@ final class DebeziumValues {
             if (value.isNull() || hasDecodedValues) {
                 return value;
             }
-            if (schema != null) {
-                return decodeLogicalType(value, schema);
-            }
-            return type == null ? value : decodeForColumn(value, type);
+            return decodeByType(value, schema, type);
         } catch (InvalidValueException failure) {
             throw new InvalidValueException("field %s: %s".formatted(Excerpts.formatText(name), failure.getMessage()));
         } catch (IllegalArgumentException | DateTimeException | ArithmeticException _) {
             throw new InvalidValueException(
                     "field %s does not have the encoding of its type".formatted(Excerpts.formatText(name)));
         }
+    }
+
+    /// @param type null for a field without a column
+    private JsonNode decodeByType(JsonNode value, @Nullable JsonNode schema, @Nullable DataType type)
+            throws InvalidValueException {
+        if (value.isArray() && type != null && type.kind() == TypeKind.ARRAY) {
+            var elements = JsonNodeFactory.instance.arrayNode();
+            for (JsonNode element : value) {
+                elements.add(
+                        element.isNull()
+                                ? element
+                                : decodeByType(
+                                        element, schema == null ? null : schema.path("items"), type.getElementType()));
+            }
+            return elements;
+        }
+        if (schema != null) {
+            return decodeLogicalType(value, schema);
+        }
+        return type == null ? value : decodeForColumn(value, type);
     }
 
     private static JsonNode decodeLogicalType(JsonNode value, JsonNode schema) {

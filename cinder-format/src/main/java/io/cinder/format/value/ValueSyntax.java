@@ -7,16 +7,17 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param thousandsSeparator null if digits are not grouped
 /// @param timeRounding for the digits of a second that a type cannot store: `UNNECESSARY`, `DOWN` or `HALF_UP`
-/// @param parsesJsonStrings whether a string of JSON input holds the text of a JSON column's value, or is that value
+/// @param parsesJsonStrings whether a string of JSON input holds the text of a JSON column's value, or is that value;
+/// null if the request does not say
 public record ValueSyntax(
         char decimalSeparator,
         @Nullable Character thousandsSeparator,
         DateOrder dateOrder,
         GroupingCheck groupingCheck,
         RoundingMode timeRounding,
-        boolean parsesJsonStrings) {
+        @Nullable Boolean parsesJsonStrings) {
     public static final ValueSyntax DEFAULT =
-            new ValueSyntax('.', null, DateOrder.YMD, GroupingCheck.NONE, RoundingMode.UNNECESSARY, false);
+            new ValueSyntax('.', null, DateOrder.YMD, GroupingCheck.NONE, RoundingMode.UNNECESSARY, null);
 
     public ValueSyntax withoutGroupingCheck() {
         return withGroupingCheck(GroupingCheck.NONE);

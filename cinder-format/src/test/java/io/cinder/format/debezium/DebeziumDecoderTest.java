@@ -23,7 +23,8 @@ class DebeziumDecoderTest {
                     new Column(0, "price", DataType.ofDecimal(12, 2), true),
                     new Column(1, "day", DataType.DATE, true),
                     new Column(2, "millis", DataType.ofDateTime(3), true),
-                    new Column(3, "micros", DataType.DATETIME, true)),
+                    new Column(3, "micros", DataType.DATETIME, true),
+                    new Column(4, "days", DataType.ofArray(DataType.DATE), true)),
             List.of(1),
             List.of(1),
             1,
@@ -40,6 +41,7 @@ class DebeziumDecoderTest {
         {"__deleted":"false","price":"1234"} | decimal_encoding
         {"__deleted":"false","day":99999999999999} | does not have the encoding
         {"__deleted":"false","day":"__debezium_unavailable_value"} | REPLICA IDENTITY
+        {"op":"c","after":{"days":[20826,null]}} | {"days":["2027-01-08",null],"__op":0}
         {"day":1} | rewrite
         {"op":"t","before":null,"after":null} | TRUNCATE
         {"op":"d","before":null,"after":null} | no object in before

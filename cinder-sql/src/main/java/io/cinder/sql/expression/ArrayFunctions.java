@@ -52,6 +52,10 @@ final class ArrayFunctions {
                 "array_contains_all", 2, 2, call -> createCall("$contains_all", BOOLEAN, bindComparedArrays(call)));
         registry.addForm("array_distinct", 1, 1, call -> bindRearrangement("$distinct_items", call));
         registry.addForm("array_sort", 1, 1, call -> bindRearrangement("$sort_items", call));
+        registry.addForm("array_reverse", 1, 1, call -> {
+            Expression array = call.getNested(0, ARRAY);
+            return createCall("$reverse_items", array.type(), array);
+        });
         registry.addForm("array_min", 1, 1, call -> bindExtremum("$min_item", call));
         registry.addForm("array_max", 1, 1, call -> bindExtremum("$max_item", call));
         registry.addForm("array_sum", 1, 1, ArrayFunctions::bindSum);
@@ -116,16 +120,23 @@ final class ArrayFunctions {
             Set<String> keys = new HashSet<>();
             return filterItems(row, item -> keys.add(NestedItems.getEqualityKey(item)));
         });
+        registry.addInternalFunction(
+                "$reverse_items",
+                () -> row -> formatArray(listValues(row.getString(0)).reversed()));
         registry.addInternalFunction("$sort_items", () -> ArrayFunctions::sortItems);
         // These return text, because a NaN as a number would count as an overflow.
         registry.addInternalFunction(
                 "$min_item",
                 () -> row -> streamValues(row, row.resultType())
-                        .min(Casts::compareValues).map(Values::formatValue).orElse(null));
+                        .min(Casts::compareValues)
+                        .map(Values::formatValue)
+                        .orElse(null));
         registry.addInternalFunction(
                 "$max_item",
                 () -> row -> streamValues(row, row.resultType())
-                        .max(Casts::compareValues).map(Values::formatValue).orElse(null));
+                        .max(Casts::compareValues)
+                        .map(Values::formatValue)
+                        .orElse(null));
         registry.addInternalFunction("$sum_items", () -> ArrayFunctions::sumItems);
         registry.addInternalFunction(
                 "$count_values", () -> row -> streamValues(row, STRING).count());

@@ -5,6 +5,7 @@ import static io.cinder.sql.expression.Coercions.castExpression;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TypeKind;
 import io.cinder.sql.expression.Expression.Call;
 import io.cinder.sql.expression.Expression.Constant;
 import java.time.Instant;
@@ -94,6 +95,10 @@ public record ExpressionBinder(ZoneId timeZone, Instant currentTime, Mode mode) 
                 DataType type = Coercions.findCommonType(call.checkArgumentCount(1, Integer.MAX_VALUE));
                 yield new Call("coalesce", castArguments(arguments, type), type);
             }
+            case "concat", "reverse" ->
+                arguments.stream().anyMatch(argument -> argument.type().kind() == TypeKind.ARRAY)
+                        ? bindCall("array_" + call.function(), arguments)
+                        : bindFunction(call.function(), arguments);
             case "concat_ws" -> bindSeparatedConcatenation(call.checkArgumentCount(2, Integer.MAX_VALUE));
             case "least", "greatest" -> {
                 arguments.forEach(argument -> TypeRules.checkComparable(argument.type(), call.function()));
@@ -262,6 +267,12 @@ public record ExpressionBinder(ZoneId timeZone, Instant currentTime, Mode mode) 
     private static Call bindFunction(String name, List<Expression> arguments) {
         ScalarFunction function = FunctionLibrary.getFunction(name);
         new Invocation(name, arguments).checkArgumentCount(function.minArgumentCount(), function.maxArgumentCount());
+        for (Expression argument : arguments) {
+            // Doris and StarRocks apply some of these functions to the elements, so the text would be a wrong answer.
+            if (!argument.type().fields().isEmpty()) {
+                throw TypeRules.createNestedRefusal(argument.type(), "function '" + name + "'");
+            }
+        }
         DataType resultType = function.resultType().apply(arguments);
         List<DataType> types = function.parameterTypes().apply(arguments);
         List<Expression> coerced = IntStream.range(0, arguments.size())

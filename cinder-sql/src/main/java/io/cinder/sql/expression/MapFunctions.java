@@ -122,8 +122,7 @@ final class MapFunctions {
                     "Field %s not found in type=%.500s: expected a constant name, or a position from 1"
                             .formatted(call.get(1), struct.type()));
         }
-        return createCall(
-                NestedKernels.FIELD_AT, fields.get((int) index).type(), struct, Constant.of(index, BIGINT));
+        return createCall(NestedKernels.FIELD_AT, fields.get((int) index).type(), struct, Constant.of(index, BIGINT));
     }
 
     /// @param pairs each key and then its value

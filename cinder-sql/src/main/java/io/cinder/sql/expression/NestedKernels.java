@@ -69,7 +69,9 @@ final class NestedKernels implements Evaluator {
         this.call = call;
         this.meter = meter;
         this.work = work;
-        prefixLengths = call.arguments().getFirst().type().fields().stream().mapToInt(field -> JsonText.encodePrefix(field).length).toArray();
+        prefixLengths = call.arguments().getFirst().type().fields().stream()
+                .mapToInt(field -> JsonText.encodePrefix(field).length)
+                .toArray();
         result = ColumnVector.create(call.type(), 0);
         selectors = result;
     }

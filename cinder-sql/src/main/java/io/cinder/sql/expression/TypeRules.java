@@ -184,7 +184,7 @@ public final class TypeRules {
         }
     }
 
-    private static CinderException createNestedRefusal(DataType type, String use) {
+    static CinderException createNestedRefusal(DataType type, String use) {
         return new CinderException(
                 ErrorCode.UNSUPPORTED,
                 "A value of type %s is not supported in %s: %s"

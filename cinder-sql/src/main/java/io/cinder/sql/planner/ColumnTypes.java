@@ -1,12 +1,17 @@
 package io.cinder.sql.planner;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TypeKind;
 import io.cinder.sql.expression.Expression.Constant;
+import io.cinder.sql.expression.NestedForms;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/// Derives the types that do not depend on the literals of a query: those of table columns and of casts.
+/// Derives the types that do not depend on the literals of a query: those of table columns, of casts, and of their
+/// elements and fields.
 final class ColumnTypes {
 
     private ColumnTypes() {}
@@ -25,6 +30,10 @@ final class ColumnTypes {
                 findValueType(project.input(), project.outputs().get(columnId));
             case Relation.Aggregate step ->
                 findValueType(step.input(), step.keys().get(columnId));
+            case Relation.Unnest step
+            when step.arrays().containsKey(columnId) ->
+                findValueType(step.input(), step.arrays().get(columnId))
+                        .map(type -> type.kind() == TypeKind.ARRAY ? type.getElementType() : type);
             case Relation.SetOperation _ -> Optional.empty();
             default ->
                 relation.getInputs().stream()
@@ -39,6 +48,16 @@ final class ColumnTypes {
                 && function.equals(SyntaxNodes.CAST)
                 && arguments.getLast() instanceof Scalar.Literal(Constant target)) {
             return Optional.of(target.type());
+        }
+        if (value instanceof Scalar.Call(String function, List<Scalar> arguments)
+                && function.equals(NestedForms.FIELD)
+                && arguments.getLast() instanceof Scalar.Literal(Constant name)) {
+            String fieldName = requireNonNull(name.text());
+            return findValueType(input, arguments.getFirst())
+                    .filter(struct -> struct.findFieldIndex(fieldName) >= 0)
+                    .map(struct -> struct.fields()
+                            .get(struct.findFieldIndex(fieldName))
+                            .type());
         }
         return value instanceof Scalar.ColumnReference(int columnId) ? findType(input, columnId) : Optional.empty();
     }

@@ -72,7 +72,7 @@ record WindowBinder(PlanContext context, Scope scope) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
                     "With OVER, function '%s' supports neither DISTINCT nor several arguments"
-                            .formatted(call.function()));
+                            .formatted(call.function().replace("$", "")));
         }
         if (!WINDOW_FUNCTIONS.getOrDefault(call.function(), Range.all()).contains(argumentCount)) {
             throw createError(

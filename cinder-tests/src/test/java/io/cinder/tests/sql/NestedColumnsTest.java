@@ -70,7 +70,7 @@ class NestedColumnsTest {
     @Test
     void loadsFromEachSource() {
         database = cluster.createDatabase(RECEIPTS);
-        push("{\"id\":1,\"lines\":[{\"unit price\":2,\"sku\":\"A\"}],\"doc\":\"[1]\"}", "format", "json");
+        push("{\"id\":1,\"lines\":[{\"unit price\":2,\"sku\":\"A\"}],\"doc\":\"text\"}", "format", "json");
         push("2,\"{\"\"1\"\":[\"\"2027-1-8\"\"]}\",null", "columns", "id,tags,doc");
         push(
                 "{\"raw\":{\"id\":3,\"sku\":\"B\"}}",
@@ -85,7 +85,7 @@ class NestedColumnsTest {
 
         assertThat(query("SELECT id, lines, tags, doc, doc IS NULL FROM receipts ORDER BY id"))
                 .containsExactly(
-                        "1|[{\"Sku\":\"A\",\"unit price\":2.00}]|null|\"[1]\"|false",
+                        "1|[{\"Sku\":\"A\",\"unit price\":2.00}]|null|\"text\"|false",
                         "2|[]|{\"1\":[\"2027-01-08\"]}|null|false",
                         "3|[{\"Sku\":\"B\",\"unit price\":1.50}]|null|{\"id\":3,\"sku\":\"B\"}|false",
                         "4|[{\"Sku\":\"C\",\"unit price\":1.00},null]|{\"1\":[\"2027-01-09\"],\"2\":null}|{\"a\":1.10}|false",
