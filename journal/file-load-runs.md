@@ -125,3 +125,26 @@ not read ahead, so a task's thread waits for each request of 4 MiB.
 A Hive directory supplies a column's default. Refusing such paths would have broken loads of files that also contain the column. Reading
 the log of a Delta or Iceberg table was not built: deletion vectors and column mapping change rows too, so a partial reader would still
 give wrong ones.
+
+## The tail, and a lower floor
+
+A task stops sending a run to its third replica after a grace period. That replica then discarded what it had received, and copied the whole run
+in the job's last step, one run after another. Now the task sends it a hint, and it continues from a holder at the same offset, up to four runs at a
+time, while other splits still run. The leader does not learn of these copies, so a split is still repeated if its first holders all restart.
+
+The target is now 15 minutes, so the pacer's floor fell from 0.5 to 0.15 processors. On 240 machines, the threads that it paces took 37 CPU-seconds on each
+node, which at that floor is 250 s. Three nodes with 2 vCPUs each took 12 pushes of 10 MB and 150 queries a second, on a table that did not grow. Each row is one run
+of 12 s, and the cells are p50 / p99 in ms, before and then during a load.
+
+| Floor; nice value of the tasks | Their processors | Pushes | Queries |
+|---|--:|---|---|
+| 0.5; 19 | 0.31 | 34 / 57, then 37 / 69 | 5 / 20, then 6 / 26 |
+| **0.15; 10** | 0.16 | 35 / 59, then 35 / 77 | 5 / 23, then 5 / 21 |
+| 0.15; 19 | 0.16 | 32 / 61, then 37 / 61 | 5 / 22, then 5 / 20 |
+
+The run with the earlier settings failed, because the script's files changed. These nodes were only a fifth busy, so the doubled p99 of 240 machines did not
+reproduce. There, the queried table also grew during the load, and the slowest machines had less than one processor.
+
+Reads from an object store take a fifth as much CPU time as the tasks, on the carriers of virtual threads, which the pacer does not count. They stay there,
+because only on a virtual thread does an interrupt close the socket of a cancelled task. Merges keep the priority of scans: with a lower one, they would outlast their claims,
+and peers would repeat them.

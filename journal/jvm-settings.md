@@ -67,3 +67,60 @@ CPU-seconds until an empty node is ready, one run each on a busy machine. Only f
 The incubating Vector API still disables the archived module graph, so the ahead-of-time cache links no classes. The class
 archive is dumped by a child of the running node, from the classes that it has loaded. `-XX:+AutoCreateSharedArchive` would
 need no code, but writes only at a clean exit, so a node that crashes would never have one.
+
+## Short runs and cold nodes in 0.4.0
+
+A run of 960 pushes of 1 MB [cost more than in 0.3.0](packs.md#short-runs-are-slower), and on 240 machines the compilers had a quarter of the
+nodes' CPU time. These are CPU-seconds of such a run on 4 nodes and 3 coordinators, after 20 s of warm-up, with all merges. Both releases ran at
+the same time, on 6 vCPUs each, twice. The host was noisy.
+
+| Threads | 0.3.0 | 0.4.0 before this entry |
+|---|--:|--:|
+| Nodes: event loops, HTTP and log | 5.3, 7.9 | 5.5, 7.9 |
+| Nodes: row path; merges | 2.8, 3.5; 1.8, 2.2 | 2.3, 2.9; 1.5, 2.6 |
+| Nodes: C2; C1 | 2.3, 3.0; 0.7, 0.6 | 1.9, 3.2; 0.7, 0.6 |
+| Coordinators: loops | 1.8, 3.0 | 2.3, 3.5 |
+| Coordinators: C2 | 0.8, 1.1 | **3.6, 3.5** |
+| All | 16.4, 22.3 | 18.6, 25.8 |
+
+So the loss was the coordinators' deep inlining after all. Their code for a commit reaches C2's threshold after a few thousand pushes, which is just
+when the measurement starts. The row path is only a seventh of such a run. Two fifths are protocol code, system calls and wakeups, with a flat profile.
+
+**Coordinators.** Five members of one group got different limits, and applied the same commits, of which 3,000 a second were offered for a minute. One of the first
+two was probably the leader, which does more.
+
+| `MaxInlineLevel`, `FreqInlineSize`, `InlineSmallCode` | C2, seconds | Event loop in the last 14 s |
+|---|--:|--:|
+| 15, 325, 2,500, with four times the thresholds | 8.1 | 4.3 |
+| 4, 60, 400, as on nodes | 5.6 | 5.3 |
+| 15, 60, 400 | 4.4 | 3.4 |
+| **8, 100, 1,000; kept** | 6.1 | 3.1 |
+| 15, 325, 2,500: the JVM's defaults, as before | 11.7 | 3.2 |
+
+The higher thresholds were kept for a short time. They only postpone the compiler, and the loops of a short run then take half as long again.
+The leader's highest rate was not measured again.
+
+**Each other trial.** "From cold" is the first 2,500 pushes of a cluster on 4 vCPUs, twice, beside its control.
+
+| Change | Result | Kept |
+|---|---|---|
+| C2's threads at nice 10, once the row path is compiled | A node of 2 vCPUs, in its first 8 s of 10 pushes of 10 MB and 120 queries a second, twice: push p50 403 and 354 ms became 78 and 88, and query p50 606 and 476 became 24 and 27. Query p99 fell only from 1.5 s to 1.1. From then on, no difference | Yes |
+| Nice 5; nice 19 | Push p50 98 and 95; 91 and 92 | No |
+| Tier 2, which does not profile, while C2 has any queue | From cold, the nodes' C2 took 10.8 s instead of 14.0, with equal event loops. In a run after a warm-up, no gain. By itself, it lengthened the row path's warm-up from 8 to 13 s | Yes |
+| Loops optimized after 20 calls and 8,000 iterations; 8 times the thresholds for the Vector API's emulation | With the previous row, that warm-up took 7 s. Either one saved about 15% of its CPU time | Yes |
+| A quarter of the thresholds for the packages of the row path instead | As fast when idle, but 4 of 12 warm-ups under load timed out | No |
+| Three times the threshold for calls, on nodes | From cold, C2 9.1 s instead of 14.0, and event loops 28.5 instead of 25.6 | No |
+| Later on-stack replacement; less inlining in C1 | From cold, within 5% | No |
+| Fewer loop optimizations | From cold, C2 -15% and the row path +22% | No |
+| `MaxInlineLevel=15` on two of four nodes | No difference | No |
+| Pauses in the warm-up, to leave C2 the processors | It timed out: some kernels need 1,000 batches to reach their thresholds | No |
+| An ahead-of-time cache, trained by the same workload, on two of four nodes | 4.8 and 4.7 CPU-seconds against 4.8. Its creation reports that the incubating module disables the archived module graph, and the counts of methods by tier show no replay of profiles | No |
+| The same on the leader, which needs no such module | Profiles are replayed: C2 took 0.6 s, against 1.4 in another run, and the loop as long. That is 3% of a run, for a training run with each JDK and class path | No |
+
+With the kept flags, the compiled row path is as fast as before in three simultaneous pairs, within their noise of 10 to 20%, and allocates as little, also with AVX2.
+
+The warm-up of the row path takes 13 to 22 CPU-seconds on Ice Lake, half of them in C2. On a node that is saturated from its start, it can still reach its
+timeout of 30 s, and C2 then keeps its priority. Attaching a profiler raised the CPU time of a short run from 25 to 42 s, so the tables above use the threads' counters.
+
+**What stands in the way** of 12 times ClickHouse, or 6 ms for a push of 1 MB with all merges: the row path and the merge alone take 4 to 5.5 ms, and
+the protocol 8 to 11.

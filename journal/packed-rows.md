@@ -108,3 +108,15 @@ The profile of sales CSV with AVX-512 is flat:
 The prototype converts straight into one record per row. That omits the vectors and the packing, which should gain another 1.2x, but
 needs a second representation of every type. Parsing on the thread that reads the socket would save the read from memory, about 8%, but
 bypass admission and the simulation. In JSON, marking and comparing the skeleton takes 30%. Long strings spend their time in LZ4 and in the dictionary's sort.
+
+## Kafka and Parquet
+
+These ratios are from the same harness, in one run each at a load of 25 to 135.
+
+| Change | Input | Against 0.3.0, before and after |
+|---|---|---|
+| Packed rows for routine loads without expressions | One row per message: CSV; JSON | 0.95x, 1.09x; 0.97x, 1.00x |
+| Only a range check for integers that need no scaling, and no copy of a string that has padding in its page | `parquet` | 1.00x, 1.11x |
+
+Both miss 1.6x by far. For CSV messages, a fifth of the time goes to locating the fields of one line at a time, because messages have no delimiter between them. In Parquet,
+a third is decompression and decoding in the libraries, a sixth is looking up strings one at a time, and a quarter is the sort and the encoder. With gzip, zlib takes half.
