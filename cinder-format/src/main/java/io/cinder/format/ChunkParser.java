@@ -76,6 +76,16 @@ public final class ChunkParser {
             return parseRecords(window, builder, builder::finishSource);
         }
 
+        /// Parses the only input as [ChunkParser#parseMessages] does, and passes all its rows to the sink.
+        public ParseResult parseMessages(InputPlan plan, byte[] buffer, int[] offsets, int messageCount) {
+            BatchBuilder messageBuilder =
+                    createBuilder(plan, describeMessages(plan, buffer, offsets, messageCount), batch);
+            messageBuilder.streamRows(minRowCount, sink);
+            ParseResult result = addMessages(plan, buffer, offsets, messageCount, messageBuilder);
+            sink.addRows(batch);
+            return result;
+        }
+
         /// Passes the remaining rows to the sink.
         public void finishRows() {
             if (builder != null) {
@@ -102,15 +112,21 @@ public final class ChunkParser {
             ColumnBatch batch,
             int maxRowCount,
             Runnable onBatchFull) {
-        InputChunk.checkPadding(buffer, offsets[0], offsets[messageCount]);
-        BatchBuilder builder = createBuilder(
-                plan,
-                new BatchBuilder.Source(
-                        buffer,
-                        offsets[messageCount] - offsets[0],
-                        plan.getTextFormat().getMessageTokenizerFactory()),
-                batch);
+        BatchBuilder builder = createBuilder(plan, describeMessages(plan, buffer, offsets, messageCount), batch);
         builder.limitRowCount(maxRowCount, onBatchFull);
+        return addMessages(plan, buffer, offsets, messageCount, builder);
+    }
+
+    private static BatchBuilder.Source describeMessages(
+            InputPlan plan, byte[] buffer, int[] offsets, int messageCount) {
+        InputChunk.checkPadding(buffer, offsets[0], offsets[messageCount]);
+        return new BatchBuilder.Source(
+                buffer, offsets[messageCount] - offsets[0], plan.getTextFormat().getMessageTokenizerFactory());
+    }
+
+    /// Leaves the last rows in the batch of `builder`.
+    private ParseResult addMessages(
+            InputPlan plan, byte[] buffer, int[] offsets, int messageCount, BatchBuilder builder) {
         lineOfOffset = offset -> countMessagesThrough(offsets, messageCount, offset);
         // JSON needs no check, because its grammar has no NUL bytes.
         boolean mayBeWide = plan.getOptions().format() == InputFormat.CSV

@@ -96,11 +96,9 @@ public final class RowEncoder {
         return mapping.readsCurrentTime();
     }
 
-    /// Returns whether [#openWindows] applies. Expressions need the whole chunk, to run again after a preemption.
+    /// Returns whether [#openWindows] applies.
     boolean acceptsWindows() {
-        return mapping.isProjection()
-                && !mapping.getSchema().isKeyTable()
-                && mapping.getSchema().columns().size() <= WindowEncoder.MAX_COLUMN_COUNT;
+        return WindowEncoder.acceptsMapping(mapping);
     }
 
     WindowEncoder openWindows(int expectedBytes, TaskWorkspace workspace) {

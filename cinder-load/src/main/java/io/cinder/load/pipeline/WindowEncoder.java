@@ -9,7 +9,7 @@ import io.cinder.load.transform.RowMapping;
 
 /// Encodes one chunk whose text arrives as consecutive windows. Text, fields and vectors stay in the L2 cache, and only
 /// packed rows reach the memory. One task uses it, with its workspace.
-final class WindowEncoder implements RowSink {
+public final class WindowEncoder implements RowSink {
     /// The vectors of this many values, 256 KiB, are packed at a time.
     private static final int BATCH_VALUE_COUNT = 32 << 10;
 
@@ -19,7 +19,7 @@ final class WindowEncoder implements RowSink {
     private static final int MAX_BATCH_ROW_COUNT = 1_024;
 
     /// Beyond this, even the smallest batches exceed the cache, and most values are usually NULL.
-    static final int MAX_COLUMN_COUNT = 512;
+    private static final int MAX_COLUMN_COUNT = 512;
 
     private final RowMapping mapping;
     private final TaskWorkspace workspace;
@@ -27,9 +27,9 @@ final class WindowEncoder implements RowSink {
     private final ChunkParser.Windows windows;
     private ParseResult result = ParseResult.EMPTY;
 
-    /// @param mapping a projection
+    /// @param mapping passes [#acceptsMapping]
     /// @param expectedBytes the size of the chunk, approximately
-    WindowEncoder(RowMapping mapping, ChunkOutput output, int expectedBytes, TaskWorkspace workspace) {
+    public WindowEncoder(RowMapping mapping, ChunkOutput output, int expectedBytes, TaskWorkspace workspace) {
         this.mapping = mapping;
         this.workspace = workspace;
         this.output = output;
@@ -37,6 +37,19 @@ final class WindowEncoder implements RowSink {
         int rowCount =
                 Math.clamp(BATCH_VALUE_COUNT / batch.getVectors().size(), MIN_BATCH_ROW_COUNT, MAX_BATCH_ROW_COUNT);
         windows = workspace.parser.openWindows(batch, expectedBytes, rowCount, this);
+    }
+
+    /// Expressions need the whole chunk, to run again after a preemption.
+    public static boolean acceptsMapping(RowMapping mapping) {
+        return mapping.isProjection()
+                && !mapping.getSchema().isKeyTable()
+                && mapping.getSchema().columns().size() <= MAX_COLUMN_COUNT;
+    }
+
+    /// Encodes the messages of [ChunkParser#parseMessages] as the whole chunk.
+    public EncodedChunk encodeMessages(byte[] buffer, int[] offsets, int messageCount) {
+        result = windows.parseMessages(mapping.getInputPlan(), buffer, offsets, messageCount);
+        return finishChunk();
     }
 
     @Override

@@ -10,6 +10,8 @@ import io.cinder.format.ChunkParser;
 import io.cinder.format.InputChunk;
 import io.cinder.format.InputPlan;
 import io.cinder.format.ParseResult;
+import io.cinder.load.pipeline.EncodedChunk;
+import io.cinder.load.pipeline.WindowEncoder;
 import io.cinder.protocol.routine.ConsumedRange;
 import io.cinder.protocol.routine.RecordChecksum;
 import io.cinder.protocol.routine.TopicOffsets;
@@ -182,6 +184,11 @@ public final class EventBatch {
         return IntStream.range(0, eventCount)
                 .filter(index -> valueOffsets[index] == valueOffsets[index + 1])
                 .count();
+    }
+
+    /// The first value is line 1 of the result.
+    EncodedChunk encodeValues(WindowEncoder encoder) {
+        return encoder.encodeMessages(values, valueOffsets, eventCount);
     }
 
     /// Parses the values, as [ChunkParser#parseMessages] does. The first one is line 1 of the result.

@@ -15,6 +15,7 @@ import io.cinder.load.pipeline.ChunkOutput;
 import io.cinder.load.pipeline.EncodedChunk;
 import io.cinder.load.pipeline.NestedEncoder;
 import io.cinder.load.pipeline.TaskWorkspace;
+import io.cinder.load.pipeline.WindowEncoder;
 import io.cinder.load.transform.RowMapping;
 import io.cinder.load.transform.RowTransformer;
 import io.cinder.load.view.ViewAggregator;
@@ -177,9 +178,12 @@ public final class EventEncoder {
                                     workspace.parser, mapping.getInputPlan(), rows, maxRowCount, onBatchFull),
                             createTransformer);
         }
+        var output = new ChunkOutput(mapping.getSchema(), viewsByTable.getFirst(), /* firstPosition= */ 0, workspace);
+        if (WindowEncoder.acceptsMapping(mapping)) {
+            return batch.encodeValues(new WindowEncoder(mapping, output, batch.getValueBytes(), workspace));
+        }
         RowTransformer transformer = createTransformer.get();
         workspace.attachTransformer(transformer);
-        var output = new ChunkOutput(mapping.getSchema(), viewsByTable.getFirst(), /* firstPosition= */ 0, workspace);
         ParseResult result = transformer.mergeResult(encodeRows(batch, mapping, transformer, output));
         return new EncodedChunk(result, output.getSegments(), transformer.getUnselectedRowCount());
     }

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
+import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.PartitionUnit;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.format.InputChunk;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
+import io.cinder.format.ParseResult;
 import io.cinder.protocol.metadata.TableDefinition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -56,6 +59,44 @@ class WindowEncoderTest {
             EncodedChunk expected = encodeBatch(batchEncoder, input);
             assertThat(expected.segments()).isNotEmpty();
             assertThat(actual).as("seed %d", seed).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void givesMessagesTheSegmentsAndErrorsOfOneBatch() {
+        for (int seed = 0; seed < Integer.getInteger("cinder.seedCount", 40); seed++) {
+            var random = new Random(seed);
+            TableDefinition table = generateTable(random);
+            String format = seed % 2 == 0 ? "json" : "csv";
+            // Some messages span several batches of packed rows, and some end with a syntax error.
+            List<byte[]> messages = Lists.partition(
+                            new String(generateInput(random, format), UTF_8)
+                                    .lines()
+                                    .toList(),
+                            1 << (3 * random.nextInt(5)))
+                    .stream()
+                    .map(lines ->
+                            String.join("\n", lines) + (random.nextInt(lines.size() > 1 ? 5 : 500) == 0 ? "\n\"" : ""))
+                    .map(text -> text.getBytes(UTF_8))
+                    .toList();
+            int[] offsets = new int[messages.size() + 1];
+            offsets[0] = InputChunk.PADDING_BYTES;
+            for (int index = 0; index < messages.size(); index++) {
+                offsets[index + 1] = offsets[index] + messages.get(index).length;
+            }
+            byte[] padding = new byte[InputChunk.PADDING_BYTES];
+            byte[] buffer = Bytes.concat(padding, Bytes.concat(messages.toArray(byte[][]::new)), padding);
+            RowEncoder encoder = createEncoder(table, Map.of("format", format));
+
+            EncodedChunk actual =
+                    encoder.openWindows(buffer.length, workspace).encodeMessages(buffer, offsets, messages.size());
+
+            ColumnBatch rows = workspace.getBatch(encoder.getPlan());
+            ParseResult expected =
+                    workspace.parser.parseMessages(encoder.getPlan(), buffer, offsets, messages.size(), rows);
+            ChunkOutput output = encoder.openOutput(workspace);
+            output.encodeBatch(rows);
+            assertThat(actual).as("seed %d", seed).isEqualTo(new EncodedChunk(expected, output.getSegments(), 0));
         }
     }
 
