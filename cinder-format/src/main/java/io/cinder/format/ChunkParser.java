@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 /// Parses CSV or JSON into column batches. It holds only scratch memory, so one instance serves any table and format.
 /// One thread at a time may use it. It never modifies the input.
 public final class ChunkParser {
+    private static final byte[] NO_BYTES = {};
+
     private final Workspace workspace = new Workspace();
     private IntToLongFunction lineOfOffset = _ -> 0;
-    private byte[] rowBuffer = {};
+    private byte[] rowBuffer = NO_BYTES;
     private RowExclusion nextExclusion = RowExclusion.NONE;
 
     /// Sets the filter for the next call that parses, and only for that.
@@ -159,7 +161,7 @@ public final class ChunkParser {
         return workspace.getRowOffset(rowIndex);
     }
 
-    /// Returns the input buffer of the last batch.
+    /// Returns the input buffer of the last batch, whose plan has child tables.
     byte[] getRowBuffer() {
         return rowBuffer;
     }
@@ -191,7 +193,8 @@ public final class ChunkParser {
     }
 
     BatchBuilder createBuilder(InputPlan plan, BatchBuilder.Source source, ColumnBatch batch) {
-        rowBuffer = source.buffer();
+        // Otherwise the parser would keep the buffer of every caller alive.
+        rowBuffer = plan.getOptions().childTables().isEmpty() ? NO_BYTES : source.buffer();
         var builder = new BatchBuilder(source, plan.getColumns(), plan.getCaster(), batch, workspace);
         builder.setExclusion(nextExclusion);
         nextExclusion = RowExclusion.NONE;

@@ -1,5 +1,6 @@
 package io.cinder.simulation;
 
+import io.cinder.simulation.workload.Workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.testkit.Simulation;
@@ -16,8 +17,12 @@ class ClusterScenarioTest {
         return LongStream.rangeClosed(1, SEED_COUNT);
     }
 
+    static LongStream listMultiTableSeeds() {
+        return LongStream.range(0, 12).map(index -> Workload.FIRST_MULTI_TABLE_SEED + index);
+    }
+
     @ParameterizedTest
-    @MethodSource("listSeeds")
+    @MethodSource({"listSeeds", "listMultiTableSeeds"})
     void keepsPromisesUnderFaults(long seed) {
         ClusterScenario.Summary summary = ClusterScenario.runSeed(seed);
         assertThat(summary.faultCount()).isPositive();

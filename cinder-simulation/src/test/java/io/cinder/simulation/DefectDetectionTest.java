@@ -1,5 +1,6 @@
 package io.cinder.simulation;
 
+import io.cinder.simulation.workload.Workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,12 +28,14 @@ class DefectDetectionTest {
         "IGNORE_SEQUENCE, promise=DERIVED",
         "REVERTED_ROWS_SUPERSEDE, promise=DERIVED",
         "COMMIT_FIRST_TABLE_ONLY, promise=ATOMIC",
+        "KEEP_INVALID_RECORDS, promise=ATOMIC",
         "UNSHIFTED_REWRITE, promise=NO_GAP",
         // A replica never answers without a lost version, so lost data shows as a read that cannot succeed.
         "COMMIT_ON_ONE_ACKNOWLEDGEMENT, exceeds contiguousVersion",
         "NO_FSYNC, exceeds contiguousVersion"
     })
     void reportsViolationWhenBuildHasDefect(Defect defect, String expectedText) throws IOException {
+        long firstSeed = defect == Defect.KEEP_INVALID_RECORDS ? Workload.FIRST_MULTI_TABLE_SEED : 1;
         Process process = new ProcessBuilder(
                         ProcessHandle.current().info().command().orElseThrow(),
                         DefectAgent.createJvmOption(defect, directory),
@@ -41,7 +44,7 @@ class DefectDetectionTest {
                         "-XX:TieredStopAtLevel=1",
                         "--class-path=" + System.getProperty("java.class.path"),
                         SimulateCommand.class.getName(),
-                        "--seeds=1.." + ClusterScenarioTest.SEED_COUNT,
+                        "--seeds=%d..%d".formatted(firstSeed, firstSeed + ClusterScenarioTest.SEED_COUNT - 1),
                         "--overload=" + (defect == Defect.NO_ADMISSION),
                         "--threads=1")
                 .redirectErrorStream(true)

@@ -21,6 +21,7 @@ public final class HistoryChecker {
     private final Findings findings = new Findings();
     private final CorrectionModel corrections = new CorrectionModel(findings);
     private final KeyHistory keys = new KeyHistory(findings);
+    private final ReceiptHistory receipts = new ReceiptHistory(findings);
     private final NavigableMap<Long, BatchHistory> batches = new TreeMap<>();
 
     private HistoryChecker(List<HistoryEvent> events) {
@@ -45,7 +46,9 @@ public final class HistoryChecker {
             when read.showsCommit() -> getBatch(read.batchId()).addEvidence(read);
             case HistoryEvent.KeyWrite write -> keys.addWrite(write);
             case HistoryEvent.KeyRevert revert -> keys.addRevert(revert);
+            case HistoryEvent.ReceiptWrite write -> receipts.addWrite(write);
             case LabelRead _,
+ HistoryEvent.ReceiptRead _,
                     HistoryEvent.KeyRead _,
                     PartitionRead _,
                     HistoryEvent.CorrectionStep _,
@@ -71,7 +74,8 @@ public final class HistoryChecker {
             case Fault fault when fault.progressExpected() -> checkProgress(fault);
             case Stall stall -> findings.recordCheck(Promise.NO_STALL, false, stall::description);
             case HistoryEvent.KeyRead read -> keys.checkRead(read);
-            case Fault _, FailedRead _, HistoryEvent.KeyWrite _, HistoryEvent.KeyRevert _ -> {}
+            case HistoryEvent.ReceiptRead read -> receipts.checkRead(read);
+            case Fault _, FailedRead _, HistoryEvent.ReceiptWrite _, HistoryEvent.KeyWrite _, HistoryEvent.KeyRevert _ -> {}
         }
     }
 

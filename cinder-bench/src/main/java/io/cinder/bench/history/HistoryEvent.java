@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(HistoryEvent.KeyWrite.class),
     @JsonSubTypes.Type(HistoryEvent.KeyRevert.class),
     @JsonSubTypes.Type(HistoryEvent.KeyRead.class),
+    @JsonSubTypes.Type(HistoryEvent.ReceiptWrite.class),
+    @JsonSubTypes.Type(HistoryEvent.ReceiptRead.class),
     @JsonSubTypes.Type(HistoryEvent.FailedRead.class),
     @JsonSubTypes.Type(HistoryEvent.Fault.class),
     @JsonSubTypes.Type(HistoryEvent.Stall.class)
@@ -161,6 +163,18 @@ public sealed interface HistoryEvent {
     ///
     /// @param isEarlier whether it requested `snapshot` with `FOR VERSION AS OF`
     record KeyRead(Interval interval, int replicaNumber, long snapshot, boolean isEarlier, String rows)
+            implements HistoryEvent {}
+
+    /// An acknowledged load of receipts into the tables of headers and lines, from its first attempt on.
+    ///
+    /// @param digest the count and the total amount of its valid receipts' lines
+    record ReceiptWrite(Interval interval, String kind, long batchId, Digest digest) implements HistoryEvent {}
+
+    /// One query of both tables, from `minBatchId` on.
+    ///
+    /// @param headers for each batch, the digest of its lines as its headers state it
+    /// @param lines for each batch, the digest of its lines
+    record ReceiptRead(Interval interval, long snapshot, long minBatchId, Map<Long, Digest> headers, Map<Long, Digest> lines)
             implements HistoryEvent {}
 
     /// A query or a label read without an answer, which a fault may cause.

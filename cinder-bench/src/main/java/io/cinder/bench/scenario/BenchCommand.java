@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
         subcommands = {
             DriveCommand.class,
             KeysCommand.class,
+            ReceiptsCommand.class,
             ServeFilesCommand.class,
             ReportCommand.class,
             ControlPlaneCommand.class,

@@ -34,10 +34,9 @@ final class KeyWorkload implements Workload {
     private static final int PARTIAL_PERIOD = 5;
     private static final int MAX_IDLE_MILLIS = 300;
     private static final int MAX_REVERT_IDLE_MILLIS = 2_000;
-    private static final Duration TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(3);
 
     private final VerifyContext context;
+    private final RetryingRequests requests;
     private final AtomicInteger lastBatchIndex = new AtomicInteger();
 
     /// What a partial update inherits depends on the order of the commits, which one log index hides.
@@ -48,11 +47,12 @@ final class KeyWorkload implements Workload {
 
     KeyWorkload(VerifyContext context) {
         this.context = context;
+        this.requests = new RetryingRequests(context);
     }
 
     @Override
     public void startClients(TaskGroup clients, SplittableRandom random) {
-        sendUntilSuccess(
+        requests.sendUntilSuccess(
                 RawRequest.ofSql(
                         VerifyBatch.DATABASE, ChangeGenerator.formatCreateTable(TABLE, 2, ReadWorkload.REPLICA_COUNT)),
                 random);
@@ -60,20 +60,20 @@ final class KeyWorkload implements Workload {
                 new ChangeGenerator(random.nextLong(), 0, KEY_COUNT, BATCH_ROW_COUNT, WRITER_COUNT, PARTIAL_PERIOD);
         for (int index = 0; index < WRITER_COUNT; index++) {
             int lane = index;
-            startClient(
+            requests.startClient(
                     clients,
                     random.split(),
                     MAX_IDLE_MILLIS,
                     writerRandom -> writeBatch(generator, lane, writerRandom));
         }
-        startClient(clients, random.split(), MAX_REVERT_IDLE_MILLIS, this::revertBatch);
+        requests.startClient(clients, random.split(), MAX_REVERT_IDLE_MILLIS, this::revertBatch);
         for (int index = 0; index < ReadWorkload.REPLICA_COUNT; index++) {
             int replicaNumber = index;
-            startClient(clients, random.split(), MAX_IDLE_MILLIS, readerRandom -> {
+            requests.startClient(clients, random.split(), MAX_IDLE_MILLIS, readerRandom -> {
                 Long snapshot = writes.isEmpty() || readerRandom.nextInt(4) > 0
                         ? null
                         : writes.get(readerRandom.nextInt(writes.size())).commitIndex();
-                readRows(replicaNumber, snapshot, query -> sendRequest(query, readerRandom));
+                readRows(replicaNumber, snapshot, query -> requests.sendRequest(query, readerRandom));
             });
         }
     }
@@ -81,18 +81,8 @@ final class KeyWorkload implements Workload {
     /// Reads every replica. Each read must succeed.
     void readFinalState() {
         for (int replicaNumber = 0; replicaNumber < ReadWorkload.REPLICA_COUNT; replicaNumber++) {
-            readRows(replicaNumber, null, query -> sendUntilSuccess(query, new SplittableRandom()));
+            readRows(replicaNumber, null, query -> requests.sendUntilSuccess(query, new SplittableRandom()));
         }
-    }
-
-    private void startClient(
-            TaskGroup clients, RandomGenerator random, int maxIdleMillis, Consumer<RandomGenerator> step) {
-        clients.startTask(() -> {
-            while (context.isRunning()) {
-                step.accept(random);
-                context.sleepBetweenRequests(random.nextInt(maxIdleMillis));
-            }
-        });
     }
 
     private void writeBatch(ChangeGenerator generator, int lane, RandomGenerator random) {
@@ -108,7 +98,7 @@ final class KeyWorkload implements Workload {
 
     private void pushBatch(ChangeGenerator generator, int batchIndex, RandomGenerator random) {
         long startNanos = System.nanoTime();
-        long commitIndex = sendUntilSuccess(generator.createPush(VerifyBatch.DATABASE, TABLE, batchIndex), random)
+        long commitIndex = requests.sendUntilSuccess(generator.createPush(VerifyBatch.DATABASE, TABLE, batchIndex), random)
                 .parseJson()
                 .required("CommitIndex")
                 .asLong();
@@ -129,7 +119,7 @@ final class KeyWorkload implements Workload {
         long snapshotBefore = takeSnapshot(random);
         String sql =
                 "REVERT LOAD WHERE LABEL = '%s'".formatted(write.generator().formatLabel(write.batchIndex()));
-        sendUntilSuccess(RawRequest.ofSql(VerifyBatch.DATABASE, sql), random);
+        requests.sendUntilSuccess(RawRequest.ofSql(VerifyBatch.DATABASE, sql), random);
         long snapshotAfter = takeSnapshot(random);
         context.recordEvent(
                 startNanos,
@@ -137,7 +127,7 @@ final class KeyWorkload implements Workload {
     }
 
     private long takeSnapshot(RandomGenerator random) {
-        return sendUntilSuccess(
+        return requests.sendUntilSuccess(
                         RawRequest.ofSql(VerifyBatch.DATABASE, "SELECT id FROM %s WHERE id = 0".formatted(TABLE)),
                         random)
                 .parseJson()
@@ -156,9 +146,7 @@ final class KeyWorkload implements Workload {
                 sender.apply(RawRequest.ofSql(VerifyBatch.DATABASE, sql).withReplica(replicaNumber));
         context.recordEvent(startNanos, interval -> {
             if (!response.hasSucceeded()) {
-                return response.allowsRetry()
-                        ? new HistoryEvent.FailedRead(interval, "any", sql, response.body())
-                        : new HistoryEvent.Stall(interval, sql + " failed: " + response.body());
+                return RetryingRequests.describeFailedRead(interval, sql, response);
             }
             JsonNode body = response.parseJson();
             long snapshot = earlierSnapshot == null ? body.required("snapshot").asLong() : earlierSnapshot;
@@ -167,19 +155,4 @@ final class KeyWorkload implements Workload {
         });
     }
 
-    private RawResponse sendUntilSuccess(RawRequest request, RandomGenerator random) {
-        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-        while (true) {
-            RawResponse response = sendRequest(request, random);
-            if (!response.allowsRetry() || System.nanoTime() - deadlineNanos > 0) {
-                return response.requireSuccess(request.target());
-            }
-            context.sleepBetweenRequests(random.nextInt(MAX_IDLE_MILLIS));
-        }
-    }
-
-    private RawResponse sendRequest(RawRequest request, RandomGenerator random) {
-        List<NodeEndpoint> nodes = context.getClientNodes();
-        return nodes.get(random.nextInt(nodes.size())).httpClient().sendRequest(request, TIMEOUT);
-    }
 }

@@ -103,6 +103,7 @@ public record Verifier(
         long startNanos = System.nanoTime();
         var readers = new ReadWorkload(context);
         var keys = new KeyWorkload(context);
+        var receipts = new ReceiptWorkload(context, cluster.localCluster().map(LocalCluster::getImportDirectory), kafkaBrokers);
         try {
             List<Workload> workloads = new ArrayList<>(List.of(new PushWorkload(context), readers));
             if (removesRows) {
@@ -112,6 +113,7 @@ public record Verifier(
                 workloads.add(new ViewWorkload(context));
                 workloads.add(keys);
                 workloads.add(new RewriteWorkload(context));
+                workloads.add(receipts);
             }
             cluster.localCluster()
                     .ifPresent(local -> workloads.add(1, new FileLoadWorkload(context, local.getImportDirectory())));
@@ -127,6 +129,7 @@ public record Verifier(
             readers.readFinalState();
             if (removesRows) {
                 keys.readFinalState();
+                receipts.readFinalState();
             }
         } catch (CinderException | UncheckedIOException failure) {
             context.recordEvent(

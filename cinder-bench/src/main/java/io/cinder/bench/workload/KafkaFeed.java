@@ -1,5 +1,6 @@
 package io.cinder.bench.workload;
 
+import io.cinder.tools.support.RemoteFileLoad;
 import io.cinder.client.CinderClient;
 import io.cinder.tools.support.Waits;
 import java.time.Duration;
@@ -32,6 +33,11 @@ public final class KafkaFeed implements AutoCloseable {
     private final KafkaProducer<byte[], byte[]> producer;
 
     public KafkaFeed(String brokers, int partitionCount, CinderClient client, String database, String table) {
+        this(brokers, partitionCount, client, database, table, Map.of());
+    }
+
+    /// @param properties those of the routine load
+    public KafkaFeed(String brokers, int partitionCount, CinderClient client, String database, String table, Map<String, String> properties) {
         this.client = client;
         this.database = database;
         jobName = table + "_feed";
@@ -60,9 +66,9 @@ public final class KafkaFeed implements AutoCloseable {
                 new ByteArraySerializer(),
                 new ByteArraySerializer());
         client.executeStatement(database, """
-                CREATE ROUTINE LOAD %s ON %s FROM KAFKA (
+                CREATE ROUTINE LOAD %s ON %s PROPERTIES (%s) FROM KAFKA (
                   "kafka_broker_list" = "%s", "kafka_topic" = "%s", "property.kafka_default_offsets" = "0")
-                """.formatted(jobName, table, brokers, topic));
+                """.formatted(jobName, table, RemoteFileLoad.formatProperties(properties), brokers, topic));
     }
 
     /// The creation of a topic ends before the brokers know of it, and a routine load is refused until they do.

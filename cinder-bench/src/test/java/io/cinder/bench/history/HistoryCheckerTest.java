@@ -1,5 +1,6 @@
 package io.cinder.bench.history;
 
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.bench.history.HistoryEvent.Answer;
@@ -25,11 +26,14 @@ class HistoryCheckerTest {
     private static final Digest OTHER_ROWS = new Digest(7, 777);
     private static final Write COMMIT = createWrite(10, ROWS, Answer.COMMITTED);
     private static final Write TIMED_OUT = createWrite(10, ROWS, Answer.UNKNOWN);
+    private static final HistoryEvent RECEIPTS = new HistoryEvent.ReceiptWrite(createInterval(10), "push", 1, ROWS);
 
     @Test
     void acceptsCorrectHistoryAfterFileRoundTrip(@TempDir Path directory) throws IOException {
         List<HistoryEvent> events = completeHistory(
                 createDefectiveWrite(Payload.INVALID, Answer.REJECTED),
+                RECEIPTS,
+                createReceiptRead(ROWS, ROWS),
                 TIMED_OUT,
                 createRead(20, 1, null),
                 createRead(30, 2, ROWS),
@@ -53,6 +57,10 @@ class HistoryCheckerTest {
     @TestFactory
     List<DynamicTest> reportsExactlyTheViolatedPromise() {
         return List.of(
+                expectViolation("header without lines", Promise.ATOMIC, COMMIT, RECEIPTS, createReceiptRead(ROWS, null)),
+                expectViolation("header with other lines", Promise.ATOMIC, COMMIT, RECEIPTS, createReceiptRead(ROWS, OTHER_ROWS)),
+                expectViolation("other receipts", Promise.ONCE, COMMIT, RECEIPTS, createReceiptRead(OTHER_ROWS, OTHER_ROWS)),
+                expectViolation("missing receipts", Promise.VISIBLE, COMMIT, RECEIPTS, createReceiptRead(null, null)),
                 expectViolation("partial batch", Promise.ATOMIC, COMMIT, createRead(20, 1, new Digest(4, 400))),
                 expectViolation("doubled rows", Promise.ONCE, COMMIT, createRead(20, 1, new Digest(20, 2_000))),
                 expectViolation("two successes", Promise.ONCE, COMMIT, COMMIT),
@@ -175,6 +183,11 @@ class HistoryCheckerTest {
                 0,
                 snapshot,
                 digest == null ? Map.of() : Map.of(1L, digest));
+    }
+
+    private static HistoryEvent createReceiptRead(@Nullable Digest headers, @Nullable Digest lines) {
+        return new HistoryEvent.ReceiptRead(
+                createInterval(20), 1, 0, headers == null ? Map.of() : Map.of(1L, headers), lines == null ? Map.of() : Map.of(1L, lines));
     }
 
     private static Interval createInterval(long time) {

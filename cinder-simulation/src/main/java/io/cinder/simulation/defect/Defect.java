@@ -26,6 +26,8 @@ public enum Defect {
     /// A commit to several tables gives versions only to the first.
     COMMIT_FIRST_TABLE_ONLY,
 
+    /// A record with an invalid element loses only that element.
+    KEEP_INVALID_RECORDS,
     /// A commit without deltas leaves no gap in a materialized view.
     NO_VIEW_GAPS,
 
@@ -96,6 +98,10 @@ public enum Defect {
                                 "listManifests",
                                 (code, call) ->
                                         code.invokevirtual(call.owner().asSymbol(), "tablets", call.typeSymbol())));
+            case KEEP_INVALID_RECORDS ->
+                Map.of(
+                        "io.cinder.load.pipeline.NestedEncoder",
+                        ClassPatch.replaceCalls("rejectRecords", (code, _) -> code.pop2().pop2()));
             case NO_VIEW_GAPS ->
                 Map.of(
                         "io.cinder.protocol.metadata.ViewCoverage",

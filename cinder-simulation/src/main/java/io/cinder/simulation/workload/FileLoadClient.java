@@ -1,5 +1,6 @@
 package io.cinder.simulation.workload;
 
+import io.cinder.core.id.DatabaseId;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
@@ -106,6 +107,23 @@ final class FileLoadClient {
                         .orElseGet(CompletableFuture::allOf));
     }
 
+    /// Returns that of the last job with the label of `payload`.
+    static CompletableFuture<TransactionRecord.Status> readJobStatus(SimulatedCluster cluster, DatabaseId databaseId, Payload payload) {
+        return cluster.callLeader(new ListFileLoads(databaseId))
+                .thenApply(response -> response.jobs().stream()
+                        .map(FileLoadStatus::transaction)
+                        .filter(transaction -> payload.getLabel().equals(transaction.label()))
+                        .toList()
+                        .getLast()
+                        .status());
+    }
+
+    /// Returns an error that is retryable if a fault explains the cancellation.
+    static CinderException describeCancellation(TransactionRecord.Aborted aborted) {
+        boolean isExpected = EXPECTED_CANCELLATION.matcher(aborted.reason()).find();
+        return new CinderException(isExpected ? ErrorCode.TRANSACTION_ABORTED : ErrorCode.INTERNAL_ERROR, aborted.reason());
+    }
+
     private final class Job {
         private final TableDescriptor table;
         private final TableModel model;
@@ -171,26 +189,15 @@ final class FileLoadClient {
 
         private void pollStatus() {
             Futures.addCallback(
-                    cluster.callLeader(new ListFileLoads(table.databaseId())),
+                    readJobStatus(cluster, table.databaseId(), payload),
                     cluster.getClientScheduler(),
-                    response -> {
-                        TransactionRecord.Status status = response.jobs().stream()
-                                .map(FileLoadStatus::transaction)
-                                .filter(transaction -> payload.getLabel().equals(transaction.label()))
-                                .toList()
-                                .getLast()
-                                .status();
+                    status -> {
                         if (status instanceof TransactionRecord.Committed) {
                             LOG.debug("Loaded the files of {}", payload);
                             model.checkOutcome(payload, new PushOutcome.Loaded(/* commitIndex= */ 0));
                             finalAnswer.complete(null);
                         } else if (status instanceof TransactionRecord.Aborted aborted) {
-                            boolean isExpected = EXPECTED_CANCELLATION
-                                    .matcher(aborted.reason())
-                                    .find();
-                            handleFailure(new CinderException(
-                                    isExpected ? ErrorCode.TRANSACTION_ABORTED : ErrorCode.INTERNAL_ERROR,
-                                    aborted.reason()));
+handleFailure(describeCancellation(aborted));
                         } else {
                             cluster.getClientScheduler().schedule(POLL_INTERVAL, this::pollStatus);
                         }

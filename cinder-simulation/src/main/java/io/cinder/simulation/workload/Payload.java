@@ -1,5 +1,6 @@
 package io.cinder.simulation.workload;
 
+import java.util.stream.IntStream;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.id.Label;
@@ -54,6 +55,20 @@ record Payload(long id, int rowCount) {
 
     Row createRow(int rowIndex) {
         return new Row(id, rowIndex, LocalDate.ofEpochDay(getDayIndex(rowIndex)), "sku-" + (id * 7 + rowIndex) % 50);
+    }
+
+    /// Returns a JSON record with the first of the rows as its header, and all of them as its `lines`.
+    ///
+    /// @param isValid false to give the last line an invalid index
+    String formatReceipt(int fromRowIndex, int toRowIndex, boolean isValid) {
+        IntFunction<String> formatMembers = rowIndex -> "\"row_index\":%d,\"sold_on\":\"%s\",\"sku\":\"%s\""
+                .formatted(rowIndex, createRow(rowIndex).soldOn(), createRow(rowIndex).sku());
+        String lines = IntStream.range(fromRowIndex, toRowIndex)
+                .mapToObj(rowIndex -> isValid || rowIndex < toRowIndex - 1
+                        ? "{" + formatMembers.apply(rowIndex) + "}"
+                        : "{" + formatMembers.apply(rowIndex).replaceFirst("\\d+", "0.5") + "}")
+                .collect(Collectors.joining(","));
+        return "{\"payload_id\":%d,%s,\"lines\":[%s]}\n".formatted(id, formatMembers.apply(fromRowIndex), lines);
     }
 
     String formatCsv(int fromRowIndex, int toRowIndex) {

@@ -1,5 +1,8 @@
 package io.cinder.simulation.workload;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -35,11 +38,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/// Writes each payload to two tables in one SQL transaction, and retries it blindly under its label. Some transactions
-/// roll back instead.
+/// Writes each payload to two tables in one SQL transaction or in one of the [MultiTableLoads], and retries it
+/// blindly under its label. Some transactions roll back instead.
 ///
 /// The invariant: every snapshot has a payload whole in both tables or in neither, and at most once.
 final class ReceiptClient {
+    private static final Logger LOG = LoggerFactory.getLogger(ReceiptClient.class);
     private static final int MAX_ROW_COUNT = 30;
     private static final int MAX_RETRY_DELAY_MILLIS = 300;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
@@ -48,6 +52,7 @@ final class ReceiptClient {
     private final RandomGenerator random;
     private final TableAdministrator.Table headers;
     private final TableAdministrator.Table lines;
+    private final MultiTableLoads loads;
 
     /// Those for which a `COMMIT` may have been sent.
     private final Map<Long, Payload> payloads = new HashMap<>();
@@ -61,13 +66,13 @@ final class ReceiptClient {
         this.random = cluster.getSimulation().getRandom();
         headers = cluster.getSimulation().await(administrator.createTable());
         lines = cluster.getSimulation().await(administrator.createTable());
+        loads = new MultiTableLoads(cluster, administrator, headers.model().getName(), lines.model().getName());
         // Labels are unique in the database, so each table has its own range of IDs.
         nextPayloadId = 1_000_000_000L * (1 + headers.id().value() % 1_000_003);
     }
 
     CompletableFuture<?> writeRandomPayload() {
-        var payload = new Payload(nextPayloadId, 1 + random.nextInt(MAX_ROW_COUNT));
-        nextPayloadId += 2;
+        Payload payload = createPayload();
         if (random.nextInt(5) == 0) {
             return callNode(node -> runStatements(node, payload).thenApply(transaction -> {
                 transaction.abort("The client sent ROLLBACK");
@@ -75,18 +80,33 @@ final class ReceiptClient {
             }));
         }
         payloads.put(payload.id(), payload);
-        return commitPayload(payload);
+        return repeatUntilCommitted(() -> callNode(node -> runStatements(node, payload)
+                        .thenCompose(SessionTransaction::commit)
+                        .thenApply(outcome -> checkOutcome(payload, outcome))));
     }
 
-    private CompletableFuture<Void> commitPayload(Payload payload) {
-        return callNode(node -> runStatements(node, payload)
-                        .thenCompose(SessionTransaction::commit)
-                        .thenApply(outcome -> checkOutcome(payload, outcome)))
+    CompletableFuture<?> loadRandomPayload() {
+        Payload payload = createPayload();
+        MultiTableLoads.Kind kind = cluster.drawElement(List.of(MultiTableLoads.Kind.values()));
+        payloads.put(payload.id(), payload);
+        return repeatUntilCommitted(() -> loads.attemptLoad(kind, payload)
+                .thenApply(answer -> answer.map(outcome -> checkOutcome(payload, outcome))))
+                .thenRun(() -> LOG.debug("Loaded {} with kind={}", payload, kind));
+    }
+
+    private Payload createPayload() {
+        var payload = new Payload(nextPayloadId, 1 + random.nextInt(MAX_ROW_COUNT));
+        nextPayloadId += 2;
+        return payload;
+    }
+
+    private CompletableFuture<Void> repeatUntilCommitted(Supplier<CompletableFuture<Optional<PushOutcome>>> attempt) {
+        return attempt.get()
                 .thenCompose(outcome -> outcome.isPresent()
                         ? CompletableFuture.allOf()
                         : Futures.completeAfter(
                                         cluster.getClientScheduler(), cluster.drawDuration(MAX_RETRY_DELAY_MILLIS))
-                                .thenCompose(_ -> commitPayload(payload)));
+                                .thenCompose(_ -> repeatUntilCommitted(attempt)));
     }
 
     private PushOutcome checkOutcome(Payload payload, PushOutcome outcome) {
@@ -144,12 +164,7 @@ final class ReceiptClient {
                             .joinTable(
                                     table,
                                     new WriteTarget(tableId, snapshot.catalog().version(), null))
-                            .thenCompose(_ -> {
-                                InputQueue body = node.pushes().createBody(OptionalLong.empty(), () -> {});
-                                body.addBytes(UTF_8.encode(rows), () -> {});
-                                body.endInput();
-                                return node.pushes().insertRows(request, body, transaction, table);
-                            })
+                            .thenCompose(_ -> node.pushes().insertRows(request, MultiTableLoads.createBody(node, rows), transaction, table))
                             .thenAccept(report -> {
                                 if (report.outcome() instanceof PushOutcome.Failed(CinderException error)) {
                                     throw error;
@@ -169,20 +184,28 @@ final class ReceiptClient {
     /// Returns whether the read was answered.
     CompletableFuture<Boolean> readTables(@Nullable Integer replicaNumber) {
         Set<Long> expectedIds = Set.copyOf(confirmedIds);
-        return callNode(node -> node.context()
-                        .metadata()
-                        .takeSnapshot(List.of(headers.id(), lines.id()), TableRead.STEP_TIMEOUT)
-                        .thenCompose(snapshot -> RoutedScan.scanTable(
-                                        node, requireNonNull(snapshot.tables().get(headers.id())), replicaNumber)
-                                .thenCompose(headerRows -> RoutedScan.scanTable(
-                                                node,
-                                                requireNonNull(snapshot.tables().get(lines.id())),
-                                                replicaNumber)
-                                        .thenApply(lineRows -> Map.entry(headerRows, lineRows)))))
+        return scanTables(cluster, headers.id(), lines.id(), replicaNumber)
                 .thenApply(result -> {
                     result.ifPresent(rows -> checkRows(rows.getKey(), rows.getValue(), expectedIds));
                     return result.isPresent();
                 });
+    }
+
+    /// Returns the rows of two tables at one snapshot, unless the read fails.
+    static CompletableFuture<Optional<Map.Entry<List<Payload.Row>, List<Payload.Row>>>> scanTables(
+            SimulatedCluster cluster, TableId headerTableId, TableId lineTableId, @Nullable Integer replicaNumber) {
+        return Workload.callRandomNode(
+                cluster,
+                REQUEST_TIMEOUT,
+                node -> node.context()
+                        .metadata()
+                        .takeSnapshot(List.of(headerTableId, lineTableId), TableRead.STEP_TIMEOUT)
+                        .thenCompose(snapshot -> RoutedScan.scanTable(
+                                        node, requireNonNull(snapshot.tables().get(headerTableId)), replicaNumber)
+                                .thenCompose(headerRows -> RoutedScan.scanTable(
+                                                node, requireNonNull(snapshot.tables().get(lineTableId)), replicaNumber)
+                                        .thenApply(lineRows -> Map.entry(headerRows, lineRows)))),
+                failure -> failure.getCode().isRetryable());
     }
 
     private void checkRows(List<Payload.Row> headerRows, List<Payload.Row> lineRows, Set<Long> expectedIds) {

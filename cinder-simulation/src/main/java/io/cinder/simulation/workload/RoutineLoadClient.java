@@ -1,5 +1,9 @@
 package io.cinder.simulation.workload;
 
+import java.util.stream.Stream;
+import io.cinder.core.id.TableId;
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.HashMultiset;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.routine.CreateRoutineLoad;
 import io.cinder.protocol.routine.ListRoutineLoads;
@@ -26,15 +30,25 @@ import java.util.random.RandomGenerator;
 final class RoutineLoadClient {
     static final String TABLE = "events";
 
-    private static final RoutineLoadSpec SPEC = new RoutineLoadSpec(
-            TABLE, "", List.of(), 3, new RoutineLoadSpec.ErrorTolerance(100, 1, 100), Map.of(), Map.of());
+    static final String LINE_TABLE = "event_lines";
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final SimulatedTopic topic;
     private final TableDescriptor table;
+    private final RoutineLoadSpec spec;
 
-    RoutineLoadClient(SimulatedCluster cluster, SimulatedTopic topic, TableDescriptor table) {
+    /// @param lineTableId the child table of a topic with receipts; otherwise null
+    RoutineLoadClient(SimulatedCluster cluster, SimulatedTopic topic, TableDescriptor table, @Nullable TableId lineTableId) {
+        spec = new RoutineLoadSpec(
+                TABLE,
+                "",
+                List.of(),
+                3,
+                new RoutineLoadSpec.ErrorTolerance(100, 1, 100),
+                lineTableId == null ? Map.of() : MultiTableLoads.createNestedOptions(LINE_TABLE),
+                Map.of(),
+                lineTableId == null ? List.of() : List.of(lineTableId));
         this.cluster = cluster;
         this.random = cluster.getSimulation().getRandom();
         this.topic = topic;
@@ -42,8 +56,8 @@ final class RoutineLoadClient {
     }
 
     /// Lets the nodes, which have not started yet, run tasks that read the returned topic.
-    static SimulatedTopic connectNodes(SimulatedCluster cluster) {
-        var topic = new SimulatedTopic();
+    static SimulatedTopic connectNodes(SimulatedCluster cluster, boolean hasReceipts) {
+        var topic = new SimulatedTopic(hasReceipts);
         for (SimulatedNode node : cluster.getNodes()) {
             node.setEventLogFactory(topic::connect);
         }
@@ -57,7 +71,7 @@ final class RoutineLoadClient {
         return listJobs()
                 .thenCompose(jobs -> jobs.isEmpty() || !jobs.getLast().job().isActive()
                         ? cluster.callLeader(new CreateRoutineLoad(
-                                cluster.createRequestId(), table.id(), "job", UserAccount.ROOT_NAME, SPEC, start))
+                                cluster.createRequestId(), table.id(), "job", UserAccount.ROOT_NAME, spec, start))
                         : setState(jobs.getLast(), State.RUNNING));
     }
 
@@ -94,6 +108,19 @@ final class RoutineLoadClient {
                                     checkPrefixes(rows, before, after);
                                     return failure;
                                 })));
+    }
+
+    /// Checks that one snapshot has the same rows in the table and in its child table.
+    CompletableFuture<?> compareLines() {
+        return ReceiptClient.scanTables(cluster, table.id(), spec.childTableIds().getFirst(), null)
+                .thenAccept(result -> result.ifPresent(rows -> {
+                    if (!HashMultiset.create(rows.getKey()).equals(HashMultiset.create(rows.getValue()))) {
+                        throw new PromiseViolation(
+                                Promise.ATOMIC,
+                                "A snapshot of a routine load has headerCount=%d with lineCount=%d or other lines"
+                                        .formatted(rows.getKey().size(), rows.getValue().size()));
+                    }
+                }));
     }
 
     /// Describes the records that are not loaded yet. If there are none, it checks the count of the skipped ones.

@@ -27,7 +27,13 @@ final class SimulatedTopic {
     static final String TOPIC_ID = "topic-1";
 
     private final List<Integer> endOffsets = new ArrayList<>(List.of(0, 0, 0));
+    private final boolean hasReceipts;
     private boolean reachable = true;
+
+    /// @param hasReceipts whether each record is JSON that also has its row as its only line
+    SimulatedTopic(boolean hasReceipts) {
+        this.hasReceipts = hasReceipts;
+    }
 
     int getPartitionCount() {
         return endOffsets.size();
@@ -66,6 +72,13 @@ final class SimulatedTopic {
 
     EventLog connect(Environment environment) {
         return new Connection(environment);
+    }
+
+    private String formatValue(Payload payload, int offset) {
+        if (hasReceipts) {
+            return payload.formatReceipt(offset, offset + 1, !isInvalid(offset));
+        }
+        return isInvalid(offset) ? "invalid" : payload.formatCsv(offset, offset + 1);
     }
 
     private static boolean isGap(int offset) {
@@ -136,8 +149,7 @@ final class SimulatedTopic {
                     offset < endOffsets.get(partition) && batch.getMemoryBytes() < maxBytes;
                     offset++) {
                 if (!isGap(offset)) {
-                    String value =
-                            isInvalid(offset) ? "invalid" : new Payload(partition, 0).formatCsv(offset, offset + 1);
+                    String value = formatValue(new Payload(partition, 0), offset);
                     batch.addEvent(new EventBatch.Event(partition, offset, 0, 0), UTF_8.encode(value));
                 }
                 batch.advancePartition(partition, offset + 1L, 0);

@@ -118,7 +118,7 @@ final class TableAdministrator {
             simulation.await(alterColumns(kept));
         }
         for (TableDescriptor table : catalog.tables()) {
-            if (!table.id().equals(kept.id()) && !table.getName().equals(RoutineLoadClient.TABLE)) {
+            if (!table.id().equals(kept.id()) && !List.of(RoutineLoadClient.TABLE, RoutineLoadClient.LINE_TABLE).contains(table.getName())) {
                 simulation.await(dropTable(table.getName()));
             }
         }

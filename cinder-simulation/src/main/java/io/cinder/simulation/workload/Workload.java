@@ -27,6 +27,9 @@ import java.util.stream.IntStream;
 public final class Workload {
     static final String DATABASE = "retail";
 
+    /// From this seed on, a run also has every kind of load into several tables.
+    public static final long FIRST_MULTI_TABLE_SEED = 1_000_000;
+
     private static final int READER_COUNT = 2;
     private static final int SEEDS_PER_CATALOG_CLIENT = 3;
     private static final int SEEDS_PER_RECEIPT_CLIENT = 4;
@@ -51,6 +54,7 @@ public final class Workload {
     private final List<SentPayload> sentPayloads = new ArrayList<>();
     private final boolean favorsRewrites;
     private final boolean usesTwoPhases;
+    private final boolean loadsSeveralTables;
     private final Optional<FileLoadClient> fileLoads;
     private final Optional<SimulatedTopic> topic;
     private final Optional<ViewClient> views;
@@ -86,7 +90,8 @@ public final class Workload {
                 : Optional.empty();
         this.usesTwoPhases = random.nextInt(3) == 0;
         this.fileLoads = random.nextInt(3) == 0 ? Optional.of(new FileLoadClient(cluster)) : Optional.empty();
-        this.topic = random.nextInt(4) == 0 ? Optional.of(RoutineLoadClient.connectNodes(cluster)) : Optional.empty();
+        this.loadsSeveralTables = cluster.getSimulation().getSeed() >= FIRST_MULTI_TABLE_SEED;
+        this.topic = random.nextInt(loadsSeveralTables ? 2 : 4) == 0 ? Optional.of(RoutineLoadClient.connectNodes(cluster, loadsSeveralTables)) : Optional.empty();
     }
 
     /// Makes the rows of the tables from [#createTables] move to an object store.
@@ -104,7 +109,7 @@ public final class Workload {
         if (simulation.getSeed() % SEEDS_PER_CATALOG_CLIENT == 0) {
             catalogChanges = Optional.of(new CatalogClient(cluster, administrator));
         }
-        if (simulation.getSeed() % SEEDS_PER_RECEIPT_CLIENT == 1) {
+        if (simulation.getSeed() % SEEDS_PER_RECEIPT_CLIENT == 1 || loadsSeveralTables) {
             receipts = Optional.of(new ReceiptClient(cluster, administrator));
         }
         if (isKeyChangeSeed(simulation.getSeed())) {
@@ -116,7 +121,10 @@ public final class Workload {
         if (topic.isPresent()) {
             var schema = new TableSchema(1, Payload.COLUMNS, List.of(1), List.of(1), 2, null);
             var client = new RoutineLoadClient(
-                    cluster, topic.get(), simulation.await(administrator.createTable(RoutineLoadClient.TABLE, schema)));
+                    cluster, topic.get(), simulation.await(administrator.createTable(RoutineLoadClient.TABLE, schema)),
+                    loadsSeveralTables
+                            ? simulation.await(administrator.createTable(RoutineLoadClient.LINE_TABLE, schema)).id()
+                            : null);
             simulation.await(client.startJob());
             routineLoad = Optional.of(client);
         }
@@ -142,6 +150,10 @@ public final class Workload {
             repeatOperation(600, client::writeRandomPayload);
             repeatOperation(600, () -> client.readTables(null));
         });
+        if (loadsSeveralTables) {
+            receipts.ifPresent(client -> IntStream.range(0, 3).forEach(_ -> repeatOperation(600, client::loadRandomPayload)));
+            routineLoad.ifPresent(client -> repeatOperation(600, client::compareLines));
+        }
         views.ifPresent(client -> {
             repeatOperation(1_500, client::changeRandomView);
             repeatOperation(400, client::readRandomTable);

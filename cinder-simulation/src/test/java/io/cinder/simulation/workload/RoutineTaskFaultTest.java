@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class RoutineTaskFaultTest {
     private final Simulation simulation = new Simulation(4);
     private final SimulatedCluster cluster = new SimulatedCluster(simulation);
-    private final SimulatedTopic topic = RoutineLoadClient.connectNodes(cluster);
+    private final SimulatedTopic topic = RoutineLoadClient.connectNodes(cluster, /* hasReceipts= */ false);
     private RoutineLoadClient client;
     private SimulatedNode consumer;
 
@@ -33,7 +33,7 @@ class RoutineTaskFaultTest {
         simulation.await(administrator.createDatabase());
         var schema = new TableSchema(1, Payload.COLUMNS, List.of(1), List.of(1), 2, null);
         client = new RoutineLoadClient(
-                cluster, topic, simulation.await(administrator.createTable(RoutineLoadClient.TABLE, schema)));
+                cluster, topic, simulation.await(administrator.createTable(RoutineLoadClient.TABLE, schema)), null);
         simulation.await(client.startJob());
         loadRecords(Duration.ofSeconds(10));
         String nodeName = listTasks().getFirst().nodeName();
@@ -45,7 +45,7 @@ class RoutineTaskFaultTest {
 
     @Test
     void movesPartitionsToTheOnlyNodeThatReachesTheBroker() {
-        var unreachableTopic = new SimulatedTopic();
+        var unreachableTopic = new SimulatedTopic(/* hasReceipts= */ false);
         unreachableTopic.setReachable(false);
         cluster.getNodes().stream()
                 .filter(node -> !node.equals(consumer))

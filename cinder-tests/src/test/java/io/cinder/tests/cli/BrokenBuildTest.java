@@ -25,6 +25,8 @@ class BrokenBuildTest {
     @CsvSource(textBlock = """
             NO_LABEL_CHECK,                pause,         ONCE
             COMMIT_ON_ONE_ACKNOWLEDGEMENT, lose-minority, DURABLE|NO_STALL
+            COMMIT_FIRST_TABLE_ONLY,       pause,         ATOMIC
+            KEEP_INVALID_RECORDS,          pause,         ATOMIC|ONCE
             IGNORE_SEQUENCE,               pause,         KEYED
             READ_ACROSS_GAP,               lose-minority, ATOMIC|VISIBLE|NO_GAP
             """)

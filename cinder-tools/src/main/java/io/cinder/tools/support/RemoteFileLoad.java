@@ -39,7 +39,7 @@ public record RemoteFileLoad(CinderClient client, String database, String label)
             String table, List<String> patterns, Map<String, String> sourceProperties, Map<String, String> properties) {
         return client.executeQuery(
                         database,
-                        "LOAD LABEL %s (DATA INFILE (%s) INTO TABLE %s) WITH BROKER %s PROPERTIES %s"
+                        "LOAD LABEL %s (DATA INFILE (%s) INTO TABLE %s) WITH BROKER (%s) PROPERTIES (%s)"
                                 .formatted(
                                         SqlText.quoteIdentifier(label),
                                         patterns.stream()
@@ -80,9 +80,10 @@ public record RemoteFileLoad(CinderClient client, String database, String label)
         }
     }
 
-    private static String formatProperties(Map<String, String> properties) {
+    /// Returns the items of a `PROPERTIES` clause, without its parentheses.
+    public static String formatProperties(Map<String, String> properties) {
         return properties.entrySet().stream()
                 .map(entry -> SqlText.quoteString(entry.getKey()) + " = " + SqlText.quoteString(entry.getValue()))
-                .collect(Collectors.joining(", ", "(", ")"));
+                .collect(Collectors.joining(", "));
     }
 }
