@@ -1,8 +1,8 @@
 package io.cinder.simulation;
 
-import io.cinder.simulation.workload.Workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.simulation.workload.Workload;
 import io.cinder.testkit.Simulation;
 import java.util.List;
 import java.util.stream.LongStream;

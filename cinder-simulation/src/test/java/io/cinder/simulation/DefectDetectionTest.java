@@ -1,11 +1,11 @@
 package io.cinder.simulation;
 
-import io.cinder.simulation.workload.Workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.simulation.defect.Defect;
 import io.cinder.simulation.defect.DefectAgent;
+import io.cinder.simulation.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;

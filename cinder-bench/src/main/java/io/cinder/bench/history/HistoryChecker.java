@@ -48,7 +48,7 @@ public final class HistoryChecker {
             case HistoryEvent.KeyRevert revert -> keys.addRevert(revert);
             case HistoryEvent.ReceiptWrite write -> receipts.addWrite(write);
             case LabelRead _,
- HistoryEvent.ReceiptRead _,
+                    HistoryEvent.ReceiptRead _,
                     HistoryEvent.KeyRead _,
                     PartitionRead _,
                     HistoryEvent.CorrectionStep _,
@@ -75,7 +75,11 @@ public final class HistoryChecker {
             case Stall stall -> findings.recordCheck(Promise.NO_STALL, false, stall::description);
             case HistoryEvent.KeyRead read -> keys.checkRead(read);
             case HistoryEvent.ReceiptRead read -> receipts.checkRead(read);
-            case Fault _, FailedRead _, HistoryEvent.ReceiptWrite _, HistoryEvent.KeyWrite _, HistoryEvent.KeyRevert _ -> {}
+            case Fault _,
+                    FailedRead _,
+                    HistoryEvent.ReceiptWrite _,
+                    HistoryEvent.KeyWrite _,
+                    HistoryEvent.KeyRevert _ -> {}
         }
     }
 

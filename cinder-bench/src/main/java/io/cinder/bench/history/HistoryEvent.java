@@ -174,7 +174,8 @@ public sealed interface HistoryEvent {
     ///
     /// @param headers for each batch, the digest of its lines as its headers state it
     /// @param lines for each batch, the digest of its lines
-    record ReceiptRead(Interval interval, long snapshot, long minBatchId, Map<Long, Digest> headers, Map<Long, Digest> lines)
+    record ReceiptRead(
+            Interval interval, long snapshot, long minBatchId, Map<Long, Digest> headers, Map<Long, Digest> lines)
             implements HistoryEvent {}
 
     /// A query or a label read without an answer, which a fault may cause.

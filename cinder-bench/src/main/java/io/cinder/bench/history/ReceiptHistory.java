@@ -1,8 +1,8 @@
 package io.cinder.bench.history;
 
+import com.google.common.collect.Maps;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import com.google.common.collect.Maps;
 
 /// Checks the reads of the two tables of receipts against each other, and against the acknowledged loads.
 final class ReceiptHistory {
@@ -23,7 +23,8 @@ final class ReceiptHistory {
                 read.headers().equals(read.lines()),
                 () -> "The headers and lines of receipts at snapshot=%d, %s differ: %s"
                         .formatted(read.snapshot(), read.interval(), Maps.difference(read.headers(), read.lines())));
-        for (HistoryEvent.ReceiptWrite write : writesByBatchId.tailMap(read.minBatchId()).values()) {
+        for (HistoryEvent.ReceiptWrite write :
+                writesByBatchId.tailMap(read.minBatchId()).values()) {
             Digest headers = read.headers().get(write.batchId());
             if (headers != null) {
                 findings.recordCheck(
@@ -35,7 +36,8 @@ final class ReceiptHistory {
                 findings.recordCheck(
                         Promise.VISIBLE,
                         headers != null,
-                        () -> "The receipts at snapshot=%d, %s lack %s".formatted(read.snapshot(), read.interval(), write));
+                        () -> "The receipts at snapshot=%d, %s lack %s"
+                                .formatted(read.snapshot(), read.interval(), write));
             }
         }
     }

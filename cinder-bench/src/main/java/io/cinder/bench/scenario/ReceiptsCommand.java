@@ -1,37 +1,38 @@
 package io.cinder.bench.scenario;
 
-import io.cinder.tools.support.BaseCommand;
-import io.cinder.tools.cluster.LocalProcess;
-import java.io.IOException;
-import io.cinder.tools.support.RawHttpClient;
-import java.time.Duration;
-import io.cinder.tools.cluster.LocalCluster;
-import java.net.URI;
-import java.math.BigDecimal;
-import io.cinder.client.CinderClient;
-import java.util.function.BiFunction;
-import java.util.concurrent.atomic.LongAdder;
-import io.cinder.tools.support.UsageException;
-import java.util.Random;
-import io.cinder.bench.workload.BodyFormat;
-import java.nio.ByteBuffer;
-import io.cinder.tools.support.RawRequest;
-import io.cinder.bench.workload.SalesGenerator;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Collections;
-import java.util.List;
-import io.cinder.bench.workload.ReceiptBatch;
-import java.util.Locale;
-import io.cinder.tools.cluster.ConnectionOptions;
-import java.util.stream.LongStream;
-import java.util.ArrayList;
-import java.util.EnumMap;
-import io.cinder.tools.support.TaskGroup;
-import io.cinder.tools.support.Waits;
-import static java.util.Objects.requireNonNull;
-import com.google.common.math.Quantiles;
-import java.util.Map;
 import static io.cinder.tools.support.UsageException.checkUsage;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.Quantiles;
+import io.cinder.bench.workload.BodyFormat;
+import io.cinder.bench.workload.ReceiptBatch;
+import io.cinder.bench.workload.SalesGenerator;
+import io.cinder.client.CinderClient;
+import io.cinder.tools.cluster.ConnectionOptions;
+import io.cinder.tools.cluster.LocalCluster;
+import io.cinder.tools.cluster.LocalProcess;
+import io.cinder.tools.support.BaseCommand;
+import io.cinder.tools.support.RawHttpClient;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.TaskGroup;
+import io.cinder.tools.support.UsageException;
+import io.cinder.tools.support.Waits;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
+import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,7 +41,8 @@ import picocli.CommandLine.Option;
 /// rounds.
 @Command(
         name = "receipts",
-        description = "Compare nested receipts with the same rows as flat JSON, on a local cluster, and check the totals. The last line of output is JSON.")
+        description =
+                "Compare nested receipts with the same rows as flat JSON, on a local cluster, and check the totals. The last line of output is JSON.")
 public final class ReceiptsCommand extends BaseCommand {
     private static final double MIN_CPU_EFFICIENCY = 0.7;
     private static final double MAX_P99_RATIO = 1.25;
@@ -76,19 +78,29 @@ public final class ReceiptsCommand extends BaseCommand {
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
-    @Option(names = "--receipts", paramLabel = "N", description = "In each batch, with 6.5 lines each. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--receipts",
+            paramLabel = "N",
+            description = "In each batch, with 6.5 lines each. Default: ${DEFAULT-VALUE}.")
     int receiptCount = 2_000;
 
     @Option(names = "--clients", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     int clientCount = 8;
 
-    @Option(names = "--rate", paramLabel = "N", description = "Batches a second, at which it compares latencies. Without it, the clients send as fast as they can, and it compares CPU times.")
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description =
+                    "Batches a second, at which it compares latencies. Without it, the clients send as fast as they can, and it compares CPU times.")
     double batchesPerSecond = Double.POSITIVE_INFINITY;
 
     @Option(names = "--duration", paramLabel = "DURATION", description = "Of each form in each round. Default: 5s.")
     Duration duration = Duration.ofSeconds(5);
 
-    @Option(names = "--rounds", paramLabel = "N", description = "After one that is not measured. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--rounds",
+            paramLabel = "N",
+            description = "After one that is not measured. Default: ${DEFAULT-VALUE}.")
     int roundCount = 3;
 
     private final String database = "bench_receipts_" + Long.toHexString(new Random().nextLong());
@@ -102,26 +114,33 @@ public final class ReceiptsCommand extends BaseCommand {
         checkUsage(
                 receiptCount > 0 && clientCount > 0 && batchesPerSecond > 0 && roundCount > 0,
                 "--receipts, --clients, --rate and --rounds must be positive");
-        LocalCluster cluster = connection.openLocalCluster().orElseThrow(() -> new UsageException("This benchmark needs --dir"));
+        LocalCluster cluster =
+                connection.openLocalCluster().orElseThrow(() -> new UsageException("This benchmark needs --dir"));
         var generator = new SalesGenerator(new Random().nextLong(), BodyFormat.JSON, 2_000 * receiptCount);
         batches = LongStream.range(0, Math.ceilDiv(PREPARED_RECEIPT_COUNT, receiptCount))
                 .parallel()
                 .mapToObj(index -> ReceiptBatch.generateBatch(generator.openCursor(index), receiptCount))
                 .toList();
-        List<URI> coordinators = cluster.getCoordinators().stream().map(LocalProcess::getHttpUrl).toList();
+        List<URI> coordinators =
+                cluster.getCoordinators().stream().map(LocalProcess::getHttpUrl).toList();
         try (var client = new CinderClient(cluster.getClientConfig());
                 var monitor = new ClusterMonitor(cluster.getClientConfig(), coordinators)) {
             client.executeStatement(null, "CREATE DATABASE " + database);
             Map.of("receipts", ReceiptBatch.HEADER_COLUMNS, "receipt_lines", ReceiptBatch.LINE_COLUMNS)
                     .forEach((table, columns) -> client.executeStatement(
                             database,
-                            "CREATE TABLE %s (%s) DUPLICATE KEY (store_id, receipt_id) DISTRIBUTED BY HASH (receipt_id)".formatted(table, columns)));
+                            "CREATE TABLE %s (%s) DUPLICATE KEY (store_id, receipt_id) DISTRIBUTED BY HASH (receipt_id)"
+                                    .formatted(table, columns)));
 
             List<Form> forms = List.of(Form.NESTED, hasRate() ? Form.LINES : Form.FLAT);
             Map<Form, Totals> totals = new EnumMap<>(Form.class);
             for (int round = 0; round <= roundCount; round++) {
                 for (Form form : round % 2 == 0 ? forms : forms.reversed()) {
-                    runPhase(cluster, monitor, form, round == 0 ? new Totals() : totals.computeIfAbsent(form, _ -> new Totals()));
+                    runPhase(
+                            cluster,
+                            monitor,
+                            form,
+                            round == 0 ? new Totals() : totals.computeIfAbsent(form, _ -> new Totals()));
                 }
             }
             boolean isCorrect = hasTotal(client, "SUM(total) FROM receipts", headerCents)
@@ -145,7 +164,9 @@ public final class ReceiptsCommand extends BaseCommand {
         var startedCount = new AtomicLong();
         try (var clients = new TaskGroup(Thread.ofPlatform().factory())) {
             for (int index = 0; index < clientCount; index++) {
-                RawHttpClient node = cluster.getNodes().get(index % cluster.getNodes().size()).getHttpClient();
+                RawHttpClient node = cluster.getNodes()
+                        .get(index % cluster.getNodes().size())
+                        .getHttpClient();
                 clients.startTask(() -> {
                     while (System.nanoTime() - startNanos < duration.toNanos()) {
                         long scheduledNanos = !hasRate()
@@ -168,14 +189,17 @@ public final class ReceiptsCommand extends BaseCommand {
     private long pushBatch(RawHttpClient node, Form form) {
         long batchIndex = lastBatchIndex.incrementAndGet();
         ReceiptBatch batch = batches.get((int) (batchIndex % batches.size()));
-        BiFunction<String, ByteBuffer, RawRequest> createPush = (table, body) -> RawRequest.ofPush(database, table, table + batchIndex, body.duplicate())
-                .withHeader("format", "json");
+        BiFunction<String, ByteBuffer, RawRequest> createPush =
+                (table, body) -> RawRequest.ofPush(database, table, table + batchIndex, body.duplicate())
+                        .withHeader("format", "json");
         RawRequest lines = createPush.apply("receipt_lines", batch.lines());
         List<RawRequest> pushes = switch (form) {
-            case NESTED -> List.of(createPush.apply("receipts", batch.nested())
-                    .withHeader("child-tables", "receipt_lines=$.lines")
-                    .withHeader("parent-keys", ReceiptBatch.PARENT_KEYS)
-                    .withHeader("element-index", "line_no"));
+            case NESTED ->
+                List.of(createPush
+                        .apply("receipts", batch.nested())
+                        .withHeader("child-tables", "receipt_lines=$.lines")
+                        .withHeader("parent-keys", ReceiptBatch.PARENT_KEYS)
+                        .withHeader("element-index", "line_no"));
             case FLAT -> List.of(createPush.apply("receipts", batch.headers()), lines);
             case LINES -> List.of(lines);
         };
@@ -186,7 +210,10 @@ public final class ReceiptsCommand extends BaseCommand {
     }
 
     private boolean hasTotal(CinderClient client, String query, LongAdder expectedCents) {
-        Object total = client.executeQuery(database, "SELECT " + query).rows().getFirst().getFirst();
+        Object total = client.executeQuery(database, "SELECT " + query)
+                .rows()
+                .getFirst()
+                .getFirst();
         return new BigDecimal(String.valueOf(total)).compareTo(BigDecimal.valueOf(expectedCents.sum(), 2)) == 0;
     }
 
@@ -202,11 +229,17 @@ public final class ReceiptsCommand extends BaseCommand {
         });
         Totals nested = requireNonNull(totals.get(Form.NESTED));
         if (!hasRate()) {
-        report.addWithMinimum(
-                "cpuEfficiency", nested.getRowsPerCpuSecond() / requireNonNull(totals.get(Form.FLAT)).getRowsPerCpuSecond(), MIN_CPU_EFFICIENCY);
+            report.addWithMinimum(
+                    "cpuEfficiency",
+                    nested.getRowsPerCpuSecond()
+                            / requireNonNull(totals.get(Form.FLAT)).getRowsPerCpuSecond(),
+                    MIN_CPU_EFFICIENCY);
         } else {
-        report.addWithMaximum(
-                "p99Ratio", nested.getPercentileMillis(99) / requireNonNull(totals.get(Form.LINES)).getPercentileMillis(99), MAX_P99_RATIO);
+            report.addWithMaximum(
+                    "p99Ratio",
+                    nested.getPercentileMillis(99)
+                            / requireNonNull(totals.get(Form.LINES)).getPercentileMillis(99),
+                    MAX_P99_RATIO);
         }
         report.addExpectingZero("wrongAnswerCount", isCorrect ? 0 : 1);
         report.printTo(getOutput());

@@ -8,7 +8,6 @@ import io.cinder.bench.history.KeyModel;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
 import io.cinder.tools.support.TaskGroup;
-import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,7 +15,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +96,8 @@ final class KeyWorkload implements Workload {
 
     private void pushBatch(ChangeGenerator generator, int batchIndex, RandomGenerator random) {
         long startNanos = System.nanoTime();
-        long commitIndex = requests.sendUntilSuccess(generator.createPush(VerifyBatch.DATABASE, TABLE, batchIndex), random)
+        long commitIndex = requests.sendUntilSuccess(
+                        generator.createPush(VerifyBatch.DATABASE, TABLE, batchIndex), random)
                 .parseJson()
                 .required("CommitIndex")
                 .asLong();
@@ -154,5 +153,4 @@ final class KeyWorkload implements Workload {
                     interval, replicaNumber, snapshot, earlierSnapshot != null, KeyModel.formatAnswer(body));
         });
     }
-
 }

@@ -1,40 +1,41 @@
 package io.cinder.bench.verify;
 
-import java.util.stream.IntStream;
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
-import io.cinder.tools.support.RemoteFileLoad;
-import java.io.IOException;
-import java.util.function.Function;
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
-import io.cinder.core.error.ErrorCode;
-import java.io.UncheckedIOException;
-import java.util.stream.Stream;
-import io.cinder.bench.history.Digest;
-import java.util.TreeMap;
-import io.cinder.client.CinderClient;
-import java.util.function.BiFunction;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.cinder.tools.support.RawRequest;
-import java.net.HttpURLConnection;
-import java.util.stream.Collectors;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
-import io.cinder.tools.support.RawResponse;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.cinder.bench.history.HistoryEvent;
-import java.util.ArrayList;
-import io.cinder.tools.support.TaskGroup;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.cinder.tools.support.Waits;
-import io.cinder.bench.workload.KafkaFeed;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cinder.bench.history.Digest;
+import io.cinder.bench.history.HistoryEvent;
+import io.cinder.bench.workload.KafkaFeed;
+import io.cinder.client.CinderClient;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.RemoteFileLoad;
+import io.cinder.tools.support.TaskGroup;
+import io.cinder.tools.support.Waits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
-import java.util.Map;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Loads receipts into a table of headers and one of lines, by each kind of load into several tables, and reads
 /// both tables in one query on every replica. Nested input also has a receipt with an invalid line, which must
@@ -43,7 +44,14 @@ import java.util.IntSummaryStatistics;
 /// A load is retried until it succeeds, also after the run has ended.
 final class ReceiptWorkload implements Workload {
     private static final Map<String, String> NESTED_OPTIONS = Map.of(
-            "format", "json", "child_tables", "receipt_lines=$.lines", "parent_keys", "batch_id", "max_filter_ratio", "0.5");
+            "format",
+            "json",
+            "child_tables",
+            "receipt_lines=$.lines",
+            "parent_keys",
+            "batch_id",
+            "max_filter_ratio",
+            "0.5");
 
     private static final int MAX_RECEIPT_COUNT = 20;
     private static final int MAX_LINE_COUNT = 5;
@@ -59,7 +67,10 @@ final class ReceiptWorkload implements Workload {
         }
 
         Digest computeDigest() {
-            IntSummaryStatistics lines = lineAmounts.stream().flatMap(List::stream).mapToInt(amount -> amount).summaryStatistics();
+            IntSummaryStatistics lines = lineAmounts.stream()
+                    .flatMap(List::stream)
+                    .mapToInt(amount -> amount)
+                    .summaryStatistics();
             return new Digest(lines.getCount(), lines.getSum());
         }
 
@@ -70,17 +81,25 @@ final class ReceiptWorkload implements Workload {
         }
 
         String formatLines() {
-            return lineAmounts.stream().flatMap(List::stream).map(amount -> id + "," + amount + "\n").collect(Collectors.joining());
+            return lineAmounts.stream()
+                    .flatMap(List::stream)
+                    .map(amount -> id + "," + amount + "\n")
+                    .collect(Collectors.joining());
         }
 
         String formatNested() {
-            return Stream.concat(lineAmounts.stream().map(amounts -> formatReceipt(amounts, sumAmounts(amounts))), Stream.of(formatReceipt(List.of(1, 0.5), 1)))
+            return Stream.concat(
+                            lineAmounts.stream().map(amounts -> formatReceipt(amounts, sumAmounts(amounts))),
+                            Stream.of(formatReceipt(List.of(1, 0.5), 1)))
                     .collect(Collectors.joining());
         }
 
         private String formatReceipt(List<? extends Number> amounts, int total) {
-            String lines = amounts.stream().map(amount -> "{\"amount\":" + amount + "}").collect(Collectors.joining(","));
-            return "{\"batch_id\":%d,\"line_count\":%d,\"total\":%d,\"lines\":[%s]}\n".formatted(id, amounts.size(), total, lines);
+            String lines = amounts.stream()
+                    .map(amount -> "{\"amount\":" + amount + "}")
+                    .collect(Collectors.joining(","));
+            return "{\"batch_id\":%d,\"line_count\":%d,\"total\":%d,\"lines\":[%s]}\n"
+                    .formatted(id, amounts.size(), total, lines);
         }
 
         private static int sumAmounts(List<Integer> amounts) {
@@ -103,21 +122,26 @@ final class ReceiptWorkload implements Workload {
 
     @Override
     public void startClients(TaskGroup clients, SplittableRandom random) {
-        for (String table : List.of("receipts (batch_id BIGINT NOT NULL, line_count INT, total INT)", "receipt_lines (batch_id BIGINT NOT NULL, amount INT)")) {
-            String sql = "CREATE TABLE IF NOT EXISTS %s PROPERTIES ('replication_num' = '%d')".formatted(table, ReadWorkload.REPLICA_COUNT);
+        for (String table : List.of(
+                "receipts (batch_id BIGINT NOT NULL, line_count INT, total INT)",
+                "receipt_lines (batch_id BIGINT NOT NULL, amount INT)")) {
+            String sql = "CREATE TABLE IF NOT EXISTS %s PROPERTIES ('replication_num' = '%d')"
+                    .formatted(table, ReadWorkload.REPLICA_COUNT);
             requests.sendUntilSuccess(RawRequest.ofSql(VerifyBatch.DATABASE, sql), random);
         }
         startWriter(clients, random.split(), "push", this::pushBatch);
         startWriter(clients, random.split(), "transaction", this::runTransaction);
-        importDirectory.ifPresent(directory -> startWriter(clients, random.split(), "files", (batch, writerRandom) -> loadFiles(directory, batch, writerRandom)));
-        IntStream.range(0, ReadWorkload.REPLICA_COUNT).forEach(replicaNumber -> requests.startClient(
-                clients,
-                random.split(),
-                MAX_IDLE_MILLIS,
-                readerRandom -> readBatches(
-                        lastBatchId.get() - RECENT_BATCH_COUNT,
-                        replicaNumber,
-                        query -> requests.sendRequest(query, readerRandom))));
+        importDirectory.ifPresent(directory -> startWriter(
+                clients, random.split(), "files", (batch, writerRandom) -> loadFiles(directory, batch, writerRandom)));
+        IntStream.range(0, ReadWorkload.REPLICA_COUNT)
+                .forEach(replicaNumber -> requests.startClient(
+                        clients,
+                        random.split(),
+                        MAX_IDLE_MILLIS,
+                        readerRandom -> readBatches(
+                                lastBatchId.get() - RECENT_BATCH_COUNT,
+                                replicaNumber,
+                                query -> requests.sendRequest(query, readerRandom))));
         if (kafkaBrokers != null) {
             startProducer(clients, random.split(), kafkaBrokers);
         }
@@ -130,7 +154,8 @@ final class ReceiptWorkload implements Workload {
         }
     }
 
-    private void startWriter(TaskGroup clients, RandomGenerator random, String kind, BiConsumer<Batch, RandomGenerator> load) {
+    private void startWriter(
+            TaskGroup clients, RandomGenerator random, String kind, BiConsumer<Batch, RandomGenerator> load) {
         requests.startClient(clients, random, MAX_IDLE_MILLIS, _ -> {
             Batch batch = createBatch(random);
             long startNanos = System.nanoTime();
@@ -144,12 +169,14 @@ final class ReceiptWorkload implements Workload {
         var client = new CinderClient(context.getClientConfig());
         var feed = new KafkaFeed(brokers, 2, client, VerifyBatch.DATABASE, "receipts", NESTED_OPTIONS);
         clients.startTask(() -> {
-            try (client; feed) {
+            try (client;
+                    feed) {
                 long startNanos = System.nanoTime();
                 List<Batch> batches = new ArrayList<>();
                 while (context.isRunning()) {
                     batches.add(createBatch(random));
-                    feed.sendRecord(random.nextInt(2), batches.getLast().formatNested().getBytes(UTF_8));
+                    feed.sendRecord(
+                            random.nextInt(2), batches.getLast().formatNested().getBytes(UTF_8));
                     context.sleepBetweenRequests(random.nextInt(MAX_IDLE_MILLIS));
                 }
                 feed.waitUntilLoaded(RetryingRequests.RETRY_TIMEOUT);
@@ -161,20 +188,26 @@ final class ReceiptWorkload implements Workload {
     private Batch createBatch(RandomGenerator random) {
         return new Batch(
                 lastBatchId.incrementAndGet(),
-                Stream.generate(() -> random.ints(random.nextInt(1, MAX_LINE_COUNT + 1), 1, 10_000).boxed().toList())
+                Stream.generate(() -> random.ints(random.nextInt(1, MAX_LINE_COUNT + 1), 1, 10_000)
+                                .boxed()
+                                .toList())
                         .limit(random.nextInt(1, MAX_RECEIPT_COUNT + 1))
                         .toList());
     }
 
     private void recordWrite(long startNanos, String kind, Batch batch) {
-        context.recordEvent(startNanos, interval -> new HistoryEvent.ReceiptWrite(interval, kind, batch.id(), batch.computeDigest()));
+        context.recordEvent(
+                startNanos,
+                interval -> new HistoryEvent.ReceiptWrite(interval, kind, batch.id(), batch.computeDigest()));
     }
 
     /// Sends some batches twice, as a gateway does that has missed the answer.
     private void pushBatch(Batch batch, RandomGenerator random) {
-        RawRequest push = RawRequest.ofPush(VerifyBatch.DATABASE, "receipts", batch.getLabel(), UTF_8.encode(batch.formatNested()));
+        RawRequest push = RawRequest.ofPush(
+                VerifyBatch.DATABASE, "receipts", batch.getLabel(), UTF_8.encode(batch.formatNested()));
         for (int count = random.nextInt(1, 3); count > 0; count--) {
-            requests.sendUntilSuccess(new RawRequest(push.method(), push.target(), NESTED_OPTIONS, push.body()), random);
+            requests.sendUntilSuccess(
+                    new RawRequest(push.method(), push.target(), NESTED_OPTIONS, push.body()), random);
         }
     }
 
@@ -202,9 +235,22 @@ final class ReceiptWorkload implements Workload {
     /// Returns `OK`, an error code, or the empty string without an answer.
     private String sendStep(String step, String label, String table, String rows, RandomGenerator random) {
         Map<String, String> headers = Map.of(
-                "db", VerifyBatch.DATABASE, "label", label, "table", table, "transaction_type", "multi", "column_separator", ",", "timeout", "30");
+                "db",
+                VerifyBatch.DATABASE,
+                "label",
+                label,
+                "table",
+                table,
+                "transaction_type",
+                "multi",
+                "column_separator",
+                ",",
+                "timeout",
+                "30");
         RawResponse response = requests.sendRequest(
-                new RawRequest(step.equals("load") ? "PUT" : "POST", "/api/transaction/" + step, headers, UTF_8.encode(rows)), random);
+                new RawRequest(
+                        step.equals("load") ? "PUT" : "POST", "/api/transaction/" + step, headers, UTF_8.encode(rows)),
+                random);
         if (response.status() != HttpURLConnection.HTTP_OK) {
             return "";
         }
@@ -228,7 +274,8 @@ final class ReceiptWorkload implements Workload {
                         .formatted(files, RemoteFileLoad.formatProperties(NESTED_OPTIONS))
                 : "DATA INFILE ('file://%s/headers.csv') INTO TABLE receipts, DATA INFILE ('file://%1$s/lines.csv') INTO TABLE receipt_lines)"
                         .formatted(files);
-        var submission = RawRequest.ofSql(VerifyBatch.DATABASE, "LOAD LABEL `%s` (%s".formatted(batch.getLabel(), descriptions));
+        var submission =
+                RawRequest.ofSql(VerifyBatch.DATABASE, "LOAD LABEL `%s` (%s".formatted(batch.getLabel(), descriptions));
         Waits.waitUntil("the files of batchId=" + batch.id() + " are loaded", RetryingRequests.RETRY_TIMEOUT, () -> {
             context.sleepBetweenRequests(random.nextInt(MAX_IDLE_MILLIS));
             return requests.sendUntilSuccess(submission, random).body().contains("Label Already Exists");
@@ -240,7 +287,8 @@ final class ReceiptWorkload implements Workload {
                 SELECT 0, batch_id, SUM(line_count), SUM(total) FROM receipts WHERE batch_id >= %d GROUP BY batch_id UNION ALL
                 SELECT 1, batch_id, COUNT(*), SUM(amount) FROM receipt_lines WHERE batch_id >= %1$d GROUP BY batch_id""".formatted(minBatchId);
         long startNanos = System.nanoTime();
-        RawResponse response = sender.apply(RawRequest.ofSql(VerifyBatch.DATABASE, sql).withReplica(replicaNumber));
+        RawResponse response =
+                sender.apply(RawRequest.ofSql(VerifyBatch.DATABASE, sql).withReplica(replicaNumber));
         context.recordEvent(startNanos, interval -> {
             if (!response.hasSucceeded()) {
                 return RetryingRequests.describeFailedRead(interval, sql, response);
@@ -248,9 +296,13 @@ final class ReceiptWorkload implements Workload {
             JsonNode body = response.parseJson();
             List<Map<Long, Digest>> digests = List.of(new TreeMap<>(), new TreeMap<>());
             for (JsonNode row : body.required("rows")) {
-                digests.get(row.get(0).asInt()).put(row.get(1).asLong(), new Digest(row.get(2).asLong(), row.get(3).asLong()));
+                digests.get(row.get(0).asInt())
+                        .put(
+                                row.get(1).asLong(),
+                                new Digest(row.get(2).asLong(), row.get(3).asLong()));
             }
-            return new HistoryEvent.ReceiptRead(interval, body.required("snapshot").asLong(), minBatchId, digests.getFirst(), digests.getLast());
+            return new HistoryEvent.ReceiptRead(
+                    interval, body.required("snapshot").asLong(), minBatchId, digests.getFirst(), digests.getLast());
         });
     }
 }

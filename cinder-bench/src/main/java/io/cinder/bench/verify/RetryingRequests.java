@@ -1,14 +1,14 @@
 package io.cinder.bench.verify;
 
-import java.util.function.Consumer;
 import io.cinder.bench.history.HistoryEvent;
-import io.cinder.tools.support.RawRequest;
-import java.util.random.RandomGenerator;
-import io.cinder.tools.support.TaskGroup;
-import java.util.List;
-import java.time.Duration;
-import io.cinder.tools.support.RawResponse;
 import io.cinder.bench.history.Interval;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RawResponse;
+import io.cinder.tools.support.TaskGroup;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /// Runs the clients of a workload that needs the outcome of every write. Each request goes to a random node.
 record RetryingRequests(VerifyContext context) {
@@ -16,8 +16,7 @@ record RetryingRequests(VerifyContext context) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     static final Duration RETRY_TIMEOUT = Duration.ofMinutes(3);
 
-    void startClient(
-            TaskGroup clients, RandomGenerator random, int maxIdleMillis, Consumer<RandomGenerator> step) {
+    void startClient(TaskGroup clients, RandomGenerator random, int maxIdleMillis, Consumer<RandomGenerator> step) {
         clients.startTask(() -> {
             while (context.isRunning()) {
                 step.accept(random);

@@ -103,7 +103,8 @@ public record Verifier(
         long startNanos = System.nanoTime();
         var readers = new ReadWorkload(context);
         var keys = new KeyWorkload(context);
-        var receipts = new ReceiptWorkload(context, cluster.localCluster().map(LocalCluster::getImportDirectory), kafkaBrokers);
+        var receipts = new ReceiptWorkload(
+                context, cluster.localCluster().map(LocalCluster::getImportDirectory), kafkaBrokers);
         try {
             List<Workload> workloads = new ArrayList<>(List.of(new PushWorkload(context), readers));
             if (removesRows) {

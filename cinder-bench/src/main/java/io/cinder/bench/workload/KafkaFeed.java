@@ -1,7 +1,7 @@
 package io.cinder.bench.workload;
 
-import io.cinder.tools.support.RemoteFileLoad;
 import io.cinder.client.CinderClient;
+import io.cinder.tools.support.RemoteFileLoad;
 import io.cinder.tools.support.Waits;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +37,13 @@ public final class KafkaFeed implements AutoCloseable {
     }
 
     /// @param properties those of the routine load
-    public KafkaFeed(String brokers, int partitionCount, CinderClient client, String database, String table, Map<String, String> properties) {
+    public KafkaFeed(
+            String brokers,
+            int partitionCount,
+            CinderClient client,
+            String database,
+            String table,
+            Map<String, String> properties) {
         this.client = client;
         this.database = database;
         jobName = table + "_feed";
@@ -65,7 +71,8 @@ public final class KafkaFeed implements AutoCloseable {
                         1),
                 new ByteArraySerializer(),
                 new ByteArraySerializer());
-        client.executeStatement(database, """
+        client.executeStatement(
+                database, """
                 CREATE ROUTINE LOAD %s ON %s PROPERTIES (%s) FROM KAFKA (
                   "kafka_broker_list" = "%s", "kafka_topic" = "%s", "property.kafka_default_offsets" = "0")
                 """.formatted(jobName, table, RemoteFileLoad.formatProperties(properties), brokers, topic));

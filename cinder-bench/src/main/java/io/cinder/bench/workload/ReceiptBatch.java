@@ -1,19 +1,21 @@
 package io.cinder.bench.workload;
 
-import java.nio.ByteBuffer;
-import java.time.format.DateTimeFormatter;
-import java.time.LocalTime;
-import java.math.BigDecimal;
-import com.google.common.base.Strings;
-import java.util.StringJoiner;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Strings;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
+import java.util.StringJoiner;
 
 /// The same receipts as nested JSON, and as flat JSON for each of their two tables.
 public record ReceiptBatch(ByteBuffer nested, ByteBuffer headers, ByteBuffer lines, int lineCount, long amountCents) {
     /// The columns that both tables start with.
     public static final String PARENT_KEYS = "store_id, receipt_id, sold_at";
 
-    private static final String KEY_COLUMNS = "store_id INT NOT NULL, receipt_id BIGINT NOT NULL, sold_at DATETIME NOT NULL";
+    private static final String KEY_COLUMNS =
+            "store_id INT NOT NULL, receipt_id BIGINT NOT NULL, sold_at DATETIME NOT NULL";
     public static final String HEADER_COLUMNS =
             KEY_COLUMNS + ", register_id SMALLINT NOT NULL, customer_id BIGINT, total DECIMAL(12,2) NOT NULL";
     public static final String LINE_COLUMNS = KEY_COLUMNS
@@ -29,7 +31,10 @@ public record ReceiptBatch(ByteBuffer nested, ByteBuffer headers, ByteBuffer lin
             int lineCount = cursor.advanceReceipt();
             ReceiptCursor.Details details = cursor.drawDetails();
             String keys = "{\"store_id\":%d,\"receipt_id\":%d,\"sold_at\":\"2027-01-08 %s\""
-                    .formatted(cursor.getStoreId(), cursor.getReceiptId(), DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.ofSecondOfDay(details.secondOfDay())));
+                    .formatted(
+                            cursor.getStoreId(),
+                            cursor.getReceiptId(),
+                            DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.ofSecondOfDay(details.secondOfDay())));
             var elements = new StringJoiner(",");
             long totalCents = 0;
             for (int lineIndex = 0; lineIndex < lineCount; lineIndex++) {
@@ -56,12 +61,15 @@ public record ReceiptBatch(ByteBuffer nested, ByteBuffer headers, ByteBuffer lin
     /// Includes the closing brace.
     private static String formatMembers(ReceiptCursor.Line line) {
         int skuNumber = Products.getSkuNumber(line.productRank());
-        return "\"sku\":\"" + Products.SKU_PREFIX + Strings.padStart(Integer.toString(skuNumber), Products.SKU_DIGIT_COUNT, '0')
+        return "\"sku\":\"" + Products.SKU_PREFIX
+                + Strings.padStart(Integer.toString(skuNumber), Products.SKU_DIGIT_COUNT, '0')
                 + "\",\"category\":\"" + Products.CATEGORIES.get(Products.getCategoryIndex(skuNumber))
                 + "\",\"quantity\":" + line.quantity()
                 + ",\"amount\":" + BigDecimal.valueOf(line.getAmountCents(), 2)
                 + ",\"promo_code\":"
-                + (line.promotionNumber() == ReceiptCursor.NO_PROMOTION ? "null" : "\"PROMO" + line.promotionNumber() + "\"")
+                + (line.promotionNumber() == ReceiptCursor.NO_PROMOTION
+                        ? "null"
+                        : "\"PROMO" + line.promotionNumber() + "\"")
                 + "}";
     }
 

@@ -1,6 +1,5 @@
 package io.cinder.bench.history;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.bench.history.HistoryEvent.Answer;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
@@ -57,9 +57,16 @@ class HistoryCheckerTest {
     @TestFactory
     List<DynamicTest> reportsExactlyTheViolatedPromise() {
         return List.of(
-                expectViolation("header without lines", Promise.ATOMIC, COMMIT, RECEIPTS, createReceiptRead(ROWS, null)),
-                expectViolation("header with other lines", Promise.ATOMIC, COMMIT, RECEIPTS, createReceiptRead(ROWS, OTHER_ROWS)),
-                expectViolation("other receipts", Promise.ONCE, COMMIT, RECEIPTS, createReceiptRead(OTHER_ROWS, OTHER_ROWS)),
+                expectViolation(
+                        "header without lines", Promise.ATOMIC, COMMIT, RECEIPTS, createReceiptRead(ROWS, null)),
+                expectViolation(
+                        "header with other lines",
+                        Promise.ATOMIC,
+                        COMMIT,
+                        RECEIPTS,
+                        createReceiptRead(ROWS, OTHER_ROWS)),
+                expectViolation(
+                        "other receipts", Promise.ONCE, COMMIT, RECEIPTS, createReceiptRead(OTHER_ROWS, OTHER_ROWS)),
                 expectViolation("missing receipts", Promise.VISIBLE, COMMIT, RECEIPTS, createReceiptRead(null, null)),
                 expectViolation("partial batch", Promise.ATOMIC, COMMIT, createRead(20, 1, new Digest(4, 400))),
                 expectViolation("doubled rows", Promise.ONCE, COMMIT, createRead(20, 1, new Digest(20, 2_000))),
@@ -187,7 +194,11 @@ class HistoryCheckerTest {
 
     private static HistoryEvent createReceiptRead(@Nullable Digest headers, @Nullable Digest lines) {
         return new HistoryEvent.ReceiptRead(
-                createInterval(20), 1, 0, headers == null ? Map.of() : Map.of(1L, headers), lines == null ? Map.of() : Map.of(1L, lines));
+                createInterval(20),
+                1,
+                0,
+                headers == null ? Map.of() : Map.of(1L, headers),
+                lines == null ? Map.of() : Map.of(1L, lines));
     }
 
     private static Interval createInterval(long time) {

@@ -36,8 +36,9 @@ final class EncoderCache {
     /// Consecutive pushes mostly have the same two objects, which compare far faster than they hash.
     private volatile @Nullable Entry lastEntry;
 
-    /// Never keeps an encoder in which `NOW()` has become a constant.
-    RowEncoder getEncoder(InputOptions options, List<TableDefinition> tables, Instant currentTime) {
+    /// Returns null unless the encoder is cached.
+    @Nullable
+    RowEncoder findEncoder(InputOptions options, List<TableDefinition> tables) {
         var key = new Key(options, tables);
         Entry last = lastEntry;
         if (last != null && last.key().equals(key)) {
@@ -46,11 +47,19 @@ final class EncoderCache {
         RowEncoder encoder = encoders.getIfPresent(key);
         if (encoder != null) {
             lastEntry = new Entry(key, encoder);
+        }
+        return encoder;
+    }
+
+    /// Never keeps an encoder in which `NOW()` has become a constant.
+    RowEncoder getEncoder(InputOptions options, List<TableDefinition> tables, Instant currentTime) {
+        RowEncoder encoder = findEncoder(options, tables);
+        if (encoder != null) {
             return encoder;
         }
         encoder = new RowEncoder(options, tables, Map.of(), currentTime);
         if (!encoder.readsCurrentTime()) {
-            encoders.put(key, encoder);
+            encoders.put(new Key(options, tables), encoder);
         }
         return encoder;
     }

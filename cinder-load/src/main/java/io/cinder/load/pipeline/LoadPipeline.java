@@ -163,14 +163,14 @@ public final class LoadPipeline {
                 sink,
                 this::processPendingWork,
                 this::cancel);
+        RowEncoder cached = context.encoders().findEncoder(options, tables);
         Supplier<Target> createTarget = () -> new Target(
-                context.encoders()
-                        .getEncoder(options, tables, currentTime)
+                (cached != null ? cached : context.encoders().getEncoder(options, tables, currentTime))
                         .withViews(viewsByTable)
                         .advancePosition(firstPosition),
                 counters,
                 segments);
-        if (options.hasExpressions() || tables.size() > 1) {
+        if (cached == null && (options.hasExpressions() || tables.size() > 1)) {
             // Planning an expression takes too long for the event loop.
             Futures.addCallback(
                     context.workers().submit(WorkClass.LOAD, createTarget::get),

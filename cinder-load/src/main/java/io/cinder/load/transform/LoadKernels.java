@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
+import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -81,10 +82,13 @@ record LoadKernels(FieldConverter converter, StringLimit stringLimit) {
         DataType source = call.arguments().getFirst().type();
         DataType target = call.type();
         if (!TypeRules.isString(source)) {
-            return source.equals(target)
-                    ? arguments -> arguments.getVector(0)
-                    : arguments ->
-                            convertValues(arguments, target, value -> converter.convertResult(value, source, target));
+            if (source.equals(target)) {
+                return arguments -> arguments.getVector(0);
+            }
+            Conversion conversion = value -> converter.convertResult(value, source, target);
+            return source.isInteger() && target.isInteger()
+                    ? arguments -> convertIntegers(arguments, target, conversion)
+                    : arguments -> convertValues(arguments, target, conversion);
         }
         if (TypeRules.isString(target)) {
             return arguments -> convertStrings(arguments, target);
@@ -124,6 +128,24 @@ record LoadKernels(FieldConverter converter, StringLimit stringLimit) {
             }
             result.setObject(row, converted);
         }
+        return result;
+    }
+
+    /// All integer types have one representation, so only the smallest and the largest value need a check.
+    private ColumnVector convertIntegers(ColumnBatch arguments, DataType type, Conversion conversion) {
+        var integers = (LongVector) arguments.getVector(0);
+        long[] values = integers.getValues();
+        long min = 0;
+        long max = 0;
+        for (int row = 0; row < arguments.getRowCount(); row++) {
+            long value = integers.isNull(row) ? 0 : values[row];
+            min = Math.min(min, value);
+            max = Math.max(max, value);
+        }
+        convertValue(min, conversion);
+        convertValue(max, conversion);
+        var result = new LongVector(type, arguments.getRowCount());
+        Vectors.gatherValues(integers, Vectors.createRange(0, arguments.getRowCount()), result);
         return result;
     }
 

@@ -101,7 +101,8 @@ public enum Defect {
             case KEEP_INVALID_RECORDS ->
                 Map.of(
                         "io.cinder.load.pipeline.NestedEncoder",
-                        ClassPatch.replaceCalls("rejectRecords", (code, _) -> code.pop2().pop2()));
+                        ClassPatch.replaceCalls(
+                                "rejectRecords", (code, _) -> code.pop2().pop2()));
             case NO_VIEW_GAPS ->
                 Map.of(
                         "io.cinder.protocol.metadata.ViewCoverage",

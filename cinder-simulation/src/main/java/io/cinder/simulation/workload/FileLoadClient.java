@@ -1,10 +1,10 @@
 package io.cinder.simulation.workload;
 
-import io.cinder.core.id.DatabaseId;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.DatabaseId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.load.file.FileLoadPlan;
@@ -108,7 +108,8 @@ final class FileLoadClient {
     }
 
     /// Returns that of the last job with the label of `payload`.
-    static CompletableFuture<TransactionRecord.Status> readJobStatus(SimulatedCluster cluster, DatabaseId databaseId, Payload payload) {
+    static CompletableFuture<TransactionRecord.Status> readJobStatus(
+            SimulatedCluster cluster, DatabaseId databaseId, Payload payload) {
         return cluster.callLeader(new ListFileLoads(databaseId))
                 .thenApply(response -> response.jobs().stream()
                         .map(FileLoadStatus::transaction)
@@ -121,7 +122,8 @@ final class FileLoadClient {
     /// Returns an error that is retryable if a fault explains the cancellation.
     static CinderException describeCancellation(TransactionRecord.Aborted aborted) {
         boolean isExpected = EXPECTED_CANCELLATION.matcher(aborted.reason()).find();
-        return new CinderException(isExpected ? ErrorCode.TRANSACTION_ABORTED : ErrorCode.INTERNAL_ERROR, aborted.reason());
+        return new CinderException(
+                isExpected ? ErrorCode.TRANSACTION_ABORTED : ErrorCode.INTERNAL_ERROR, aborted.reason());
     }
 
     private final class Job {
@@ -197,7 +199,7 @@ final class FileLoadClient {
                             model.checkOutcome(payload, new PushOutcome.Loaded(/* commitIndex= */ 0));
                             finalAnswer.complete(null);
                         } else if (status instanceof TransactionRecord.Aborted aborted) {
-handleFailure(describeCancellation(aborted));
+                            handleFailure(describeCancellation(aborted));
                         } else {
                             cluster.getClientScheduler().schedule(POLL_INTERVAL, this::pollStatus);
                         }

@@ -1,47 +1,48 @@
 package io.cinder.simulation.workload;
 
-import io.cinder.protocol.user.UserAccount;
-import io.cinder.core.id.DatabaseId;
-import io.cinder.protocol.twophase.TransactionStatus;
-import io.cinder.load.push.PushOptions;
-import io.cinder.protocol.twophase.Addressing;
-import io.cinder.protocol.metadata.TableDescriptor;
-import java.util.function.Function;
-import io.cinder.simulation.cluster.SimulatedCluster;
-import org.jspecify.annotations.Nullable;
-import io.cinder.load.transaction.TransactionRequest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
-import java.time.Duration;
-import io.cinder.protocol.transaction.LoadSource;
-import io.cinder.load.transaction.TwoPhaseTransactions;
-import io.cinder.server.NodeServices;
-import io.cinder.format.InputDialect;
-import io.cinder.protocol.fileload.SubmitFileLoad;
-import io.cinder.load.push.PushOutcome;
-import java.util.TreeMap;
-import java.util.function.BiFunction;
-import io.cinder.load.file.FileLoadPlan;
-import io.cinder.protocol.fileload.FileLoadSpec;
-import io.cinder.protocol.transaction.LabelState;
-import io.cinder.core.runtime.Futures;
+import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.core.runtime.Futures;
+import io.cinder.format.InputDialect;
+import io.cinder.load.file.FileLoadPlan;
+import io.cinder.load.pipeline.InputQueue;
+import io.cinder.load.push.PushOptions;
+import io.cinder.load.push.PushOutcome;
+import io.cinder.load.push.PushReport;
+import io.cinder.load.push.PushRequest;
+import io.cinder.load.transaction.TransactionRequest;
+import io.cinder.load.transaction.TwoPhaseTransactions;
 import io.cinder.protocol.coordinator.Command;
-import java.util.concurrent.CompletableFuture;
+import io.cinder.protocol.fileload.FileLoadSpec;
+import io.cinder.protocol.fileload.SubmitFileLoad;
+import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.metadata.Catalog;
+import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.rpc.Empty;
+import io.cinder.protocol.transaction.LabelState;
+import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.transaction.TransactionRecord;
+import io.cinder.protocol.transaction.WriteTarget;
+import io.cinder.protocol.twophase.Addressing;
+import io.cinder.protocol.twophase.TransactionSelector;
+import io.cinder.protocol.twophase.TransactionStatus;
+import io.cinder.protocol.user.UserAccount;
+import io.cinder.server.NodeServices;
+import io.cinder.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import io.cinder.protocol.metadata.Catalog;
-import io.cinder.load.pipeline.InputQueue;
-import io.cinder.protocol.transaction.TransactionRecord;
-import io.cinder.protocol.rpc.Empty;
-import io.cinder.load.push.PushReport;
-import io.cinder.core.error.CinderException;
-import io.cinder.protocol.transaction.WriteTarget;
-import io.cinder.load.push.PushRequest;
-import io.cinder.protocol.twophase.TransactionSelector;
-import io.cinder.protocol.membership.FeatureLevel;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /// Makes single attempts at the loads of a [ReceiptClient] other than SQL transactions. A payload's first row is
 /// its header, and all its rows are its lines.
@@ -82,7 +83,8 @@ final class MultiTableLoads {
         CompletableFuture<PushOutcome> attempt = switch (kind) {
             case NESTED_PUSH -> pushReceipts(payload);
             case MULTI_TABLE_TRANSACTION -> runTransaction(payload, null);
-            case TWO_FILES, NESTED_FILE -> administrator.readCatalog().thenCompose(catalog -> loadFiles(kind, payload, catalog));
+            case TWO_FILES, NESTED_FILE ->
+                administrator.readCatalog().thenCompose(catalog -> loadFiles(kind, payload, catalog));
         };
         return attempt.handle((outcome, thrown) -> {
             if (thrown != null && !isExpected(CinderException.from(thrown))) {
@@ -108,7 +110,11 @@ final class MultiTableLoads {
         Map<String, String> headers = createNestedOptions(lineTable);
         headers.putAll(Map.of("timeout", "8", "max_filter_ratio", Double.toString(MAX_FILTER_RATIO)));
         var request = new PushRequest(
-                Workload.DATABASE, headerTable, payload.getLabel(), USER_NAME, PushOptions.parse(headers, InputDialect.NATIVE));
+                Workload.DATABASE,
+                headerTable,
+                payload.getLabel(),
+                USER_NAME,
+                PushOptions.parse(headers, InputDialect.NATIVE));
         return callNode(node -> node.pushes().startPush(request, createBody(node, formatReceipts(payload))))
                 .thenApply(MultiTableLoads::requireSuccess);
     }
@@ -123,29 +129,42 @@ final class MultiTableLoads {
                     TransactionId id = response.status().id();
                     return switch (response.outcome()) {
                         case WRONG_PREVIOUS_ID -> runTransaction(payload, id);
-                        case LABEL_HELD -> finishTransaction(id, (steps, status) -> steps.rollBackTransaction(status, USER_NAME, Addressing.ID));
-                        case OPENED -> CompletableFuture.allOf(
-                                        appendRows(id, headerTable, payload, 0, 1),
-                                        appendRows(id, lineTable, payload, 0, splitIndex),
-                                        appendRows(id, lineTable, payload, splitIndex, payload.rowCount()))
-                                .thenCompose(_ -> finishTransaction(id, (steps, status) -> steps.prepareTransaction(
-                                                status, RetryingPush.OPTIONS.preparedTimeout(), Addressing.ID)
-                                        .thenCompose(steps::commitTransaction)));
+                        case LABEL_HELD ->
+                            finishTransaction(
+                                    id, (steps, status) -> steps.rollBackTransaction(status, USER_NAME, Addressing.ID));
+                        case OPENED ->
+                            CompletableFuture.allOf(
+                                            appendRows(id, headerTable, payload, 0, 1),
+                                            appendRows(id, lineTable, payload, 0, splitIndex),
+                                            appendRows(id, lineTable, payload, splitIndex, payload.rowCount()))
+                                    .thenCompose(_ -> finishTransaction(
+                                            id,
+                                            (steps, status) -> steps.prepareTransaction(
+                                                            status,
+                                                            RetryingPush.OPTIONS.preparedTimeout(),
+                                                            Addressing.ID)
+                                                    .thenCompose(steps::commitTransaction)));
                     };
                 });
     }
 
-    private CompletableFuture<?> appendRows(TransactionId id, String table, Payload payload, int fromRowIndex, int toRowIndex) {
+    private CompletableFuture<?> appendRows(
+            TransactionId id, String table, Payload payload, int fromRowIndex, int toRowIndex) {
         var request = new PushRequest(Workload.DATABASE, table, payload.getLabel(), USER_NAME, RetryingPush.OPTIONS);
         return callNode(node -> readStatus(node, id)
                         .thenCompose(status -> node.pushes()
-                                .appendTableRows(request, createBody(node, payload.formatCsv(fromRowIndex, toRowIndex)), status, Addressing.ID)))
+                                .appendTableRows(
+                                        request,
+                                        createBody(node, payload.formatCsv(fromRowIndex, toRowIndex)),
+                                        status,
+                                        Addressing.ID)))
                 .thenApply(MultiTableLoads::requireSuccess);
     }
 
     /// Fails unless the transaction is committed after `step`.
     private CompletableFuture<PushOutcome> finishTransaction(
-            TransactionId id, BiFunction<TwoPhaseTransactions, TransactionStatus, CompletableFuture<TransactionStatus>> step) {
+            TransactionId id,
+            BiFunction<TwoPhaseTransactions, TransactionStatus, CompletableFuture<TransactionStatus>> step) {
         return callNode(node -> readStatus(node, id).thenCompose(status -> step.apply(getTransactions(node), status)))
                 .thenApply(status -> {
                     if (status.state() != LabelState.VISIBLE) {
@@ -159,12 +178,24 @@ final class MultiTableLoads {
         TableDescriptor headers = catalog.getTable(Workload.DATABASE, headerTable);
         TableDescriptor lines = catalog.getTable(Workload.DATABASE, lineTable);
         List<FileLoadPlan.DataDescription> descriptions = kind == Kind.NESTED_FILE
-                ? List.of(addFile(payload.id() + "-nested", formatReceipts(payload), createNestedOptions(lineTable), List.of(0, 1)))
+                ? List.of(addFile(
+                        payload.id() + "-nested",
+                        formatReceipts(payload),
+                        createNestedOptions(lineTable),
+                        List.of(0, 1)))
                 : List.of(
                         addFile(payload.id() + "-header", payload.formatCsv(0, 1), Map.of(), List.of(0)),
-                        addFile(payload.id() + "-lines", payload.formatCsv(0, payload.rowCount()), Map.of(), List.of(1)));
+                        addFile(
+                                payload.id() + "-lines",
+                                payload.formatCsv(0, payload.rowCount()),
+                                Map.of(),
+                                List.of(1)));
         var plan = FileLoadPlan.create(
-                cluster.getFileStore(), descriptions, List.of(headers.definition(), lines.definition()), "append", _ -> {});
+                cluster.getFileStore(),
+                descriptions,
+                List.of(headers.definition(), lines.definition()),
+                "append",
+                _ -> {});
         var spec = new FileLoadSpec(
                 plan.inputOptions(),
                 Map.of(),
@@ -174,8 +205,14 @@ final class MultiTableLoads {
                 null,
                 plan.tableIndexes());
         var request = new TransactionRequest(
-                Workload.DATABASE, headerTable, payload.getLabel(), USER_NAME, Duration.ofHours(1), LoadSource.FILE_LOAD);
-        return callNode(node -> CompletableFuture.completedFuture(node.loader().transactions().createBegin(request, headers.id())))
+                Workload.DATABASE,
+                headerTable,
+                payload.getLabel(),
+                USER_NAME,
+                Duration.ofHours(1),
+                LoadSource.FILE_LOAD);
+        return callNode(node -> CompletableFuture.completedFuture(
+                        node.loader().transactions().createBegin(request, headers.id())))
                 .thenCompose(begin -> {
                     var submission = new SubmitFileLoad(
                             cluster.createRequestId(),
@@ -184,14 +221,16 @@ final class MultiTableLoads {
                             plan.files(),
                             plan.fingerprint());
                     CompletableFuture<?> submitted = CompletableFuture.allOf();
-                    for (Command<Empty> command : submission.createCommands(FeatureLevel.SUPPORTED, /* keepsFileOrder= */ false)) {
+                    for (Command<Empty> command :
+                            submission.createCommands(FeatureLevel.SUPPORTED, /* keepsFileOrder= */ false)) {
                         submitted = submitted.thenCompose(_ -> cluster.callLeader(command));
                     }
                     return submitted.thenCompose(_ -> awaitJob(headers.databaseId(), payload));
                 });
     }
 
-    private FileLoadPlan.DataDescription addFile(String directory, String text, Map<String, String> options, List<Integer> tableIndexes) {
+    private FileLoadPlan.DataDescription addFile(
+            String directory, String text, Map<String, String> options, List<Integer> tableIndexes) {
         cluster.getFileStore().addFile(directory + "/rows", text);
         return new FileLoadPlan.DataDescription(List.of(directory + "/"), options, tableIndexes);
     }
@@ -201,7 +240,8 @@ final class MultiTableLoads {
             case TransactionRecord.Committed _ -> CompletableFuture.completedFuture(new PushOutcome.Pending());
             case TransactionRecord.Aborted aborted -> throw FileLoadClient.describeCancellation(aborted);
             case TransactionRecord.Running _, TransactionRecord.Prepared _ ->
-                Futures.completeAfter(cluster.getClientScheduler(), POLL_INTERVAL).thenCompose(_ -> awaitJob(databaseId, payload));
+                Futures.completeAfter(cluster.getClientScheduler(), POLL_INTERVAL)
+                        .thenCompose(_ -> awaitJob(databaseId, payload));
         });
     }
 
@@ -229,6 +269,7 @@ final class MultiTableLoads {
 
     private <T> CompletableFuture<T> callNode(Function<NodeServices, CompletableFuture<T>> request) {
         return Workload.callRandomNode(cluster, REQUEST_TIMEOUT, request, MultiTableLoads::isExpected)
-                .thenApply(answer -> answer.orElseThrow(() -> new CinderException(ErrorCode.TIMEOUT, "The request failed or timed out")));
+                .thenApply(answer -> answer.orElseThrow(
+                        () -> new CinderException(ErrorCode.TIMEOUT, "The request failed or timed out")));
     }
 }

@@ -1,6 +1,5 @@
 package io.cinder.simulation.workload;
 
-import java.util.stream.IntStream;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.id.Label;
@@ -10,6 +9,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /// The body of a push. Every value follows from the payload's ID and the row's index, so a reader can verify it.
 ///
@@ -62,7 +62,10 @@ record Payload(long id, int rowCount) {
     /// @param isValid false to give the last line an invalid index
     String formatReceipt(int fromRowIndex, int toRowIndex, boolean isValid) {
         IntFunction<String> formatMembers = rowIndex -> "\"row_index\":%d,\"sold_on\":\"%s\",\"sku\":\"%s\""
-                .formatted(rowIndex, createRow(rowIndex).soldOn(), createRow(rowIndex).sku());
+                .formatted(
+                        rowIndex,
+                        createRow(rowIndex).soldOn(),
+                        createRow(rowIndex).sku());
         String lines = IntStream.range(fromRowIndex, toRowIndex)
                 .mapToObj(rowIndex -> isValid || rowIndex < toRowIndex - 1
                         ? "{" + formatMembers.apply(rowIndex) + "}"

@@ -1,9 +1,5 @@
 package io.cinder.simulation.workload;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.function.Supplier;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultiset;
@@ -12,7 +8,6 @@ import com.google.common.collect.Sets;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.Futures;
-import io.cinder.load.pipeline.InputQueue;
 import io.cinder.load.push.PushOutcome;
 import io.cinder.load.push.PushRequest;
 import io.cinder.load.push.SessionTransaction;
@@ -28,15 +23,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Writes each payload to two tables in one SQL transaction or in one of the [MultiTableLoads], and retries it
 /// blindly under its label. Some transactions roll back instead.
@@ -66,7 +63,8 @@ final class ReceiptClient {
         this.random = cluster.getSimulation().getRandom();
         headers = cluster.getSimulation().await(administrator.createTable());
         lines = cluster.getSimulation().await(administrator.createTable());
-        loads = new MultiTableLoads(cluster, administrator, headers.model().getName(), lines.model().getName());
+        loads = new MultiTableLoads(
+                cluster, administrator, headers.model().getName(), lines.model().getName());
         // Labels are unique in the database, so each table has its own range of IDs.
         nextPayloadId = 1_000_000_000L * (1 + headers.id().value() % 1_000_003);
     }
@@ -81,8 +79,8 @@ final class ReceiptClient {
         }
         payloads.put(payload.id(), payload);
         return repeatUntilCommitted(() -> callNode(node -> runStatements(node, payload)
-                        .thenCompose(SessionTransaction::commit)
-                        .thenApply(outcome -> checkOutcome(payload, outcome))));
+                .thenCompose(SessionTransaction::commit)
+                .thenApply(outcome -> checkOutcome(payload, outcome))));
     }
 
     CompletableFuture<?> loadRandomPayload() {
@@ -90,7 +88,7 @@ final class ReceiptClient {
         MultiTableLoads.Kind kind = cluster.drawElement(List.of(MultiTableLoads.Kind.values()));
         payloads.put(payload.id(), payload);
         return repeatUntilCommitted(() -> loads.attemptLoad(kind, payload)
-                .thenApply(answer -> answer.map(outcome -> checkOutcome(payload, outcome))))
+                        .thenApply(answer -> answer.map(outcome -> checkOutcome(payload, outcome))))
                 .thenRun(() -> LOG.debug("Loaded {} with kind={}", payload, kind));
     }
 
@@ -164,7 +162,8 @@ final class ReceiptClient {
                             .joinTable(
                                     table,
                                     new WriteTarget(tableId, snapshot.catalog().version(), null))
-                            .thenCompose(_ -> node.pushes().insertRows(request, MultiTableLoads.createBody(node, rows), transaction, table))
+                            .thenCompose(_ -> node.pushes()
+                                    .insertRows(request, MultiTableLoads.createBody(node, rows), transaction, table))
                             .thenAccept(report -> {
                                 if (report.outcome() instanceof PushOutcome.Failed(CinderException error)) {
                                     throw error;
@@ -184,11 +183,10 @@ final class ReceiptClient {
     /// Returns whether the read was answered.
     CompletableFuture<Boolean> readTables(@Nullable Integer replicaNumber) {
         Set<Long> expectedIds = Set.copyOf(confirmedIds);
-        return scanTables(cluster, headers.id(), lines.id(), replicaNumber)
-                .thenApply(result -> {
-                    result.ifPresent(rows -> checkRows(rows.getKey(), rows.getValue(), expectedIds));
-                    return result.isPresent();
-                });
+        return scanTables(cluster, headers.id(), lines.id(), replicaNumber).thenApply(result -> {
+            result.ifPresent(rows -> checkRows(rows.getKey(), rows.getValue(), expectedIds));
+            return result.isPresent();
+        });
     }
 
     /// Returns the rows of two tables at one snapshot, unless the read fails.
@@ -203,7 +201,9 @@ final class ReceiptClient {
                         .thenCompose(snapshot -> RoutedScan.scanTable(
                                         node, requireNonNull(snapshot.tables().get(headerTableId)), replicaNumber)
                                 .thenCompose(headerRows -> RoutedScan.scanTable(
-                                                node, requireNonNull(snapshot.tables().get(lineTableId)), replicaNumber)
+                                                node,
+                                                requireNonNull(snapshot.tables().get(lineTableId)),
+                                                replicaNumber)
                                         .thenApply(lineRows -> Map.entry(headerRows, lineRows)))),
                 failure -> failure.getCode().isRetryable());
     }

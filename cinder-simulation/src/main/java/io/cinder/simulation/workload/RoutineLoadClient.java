@@ -1,9 +1,7 @@
 package io.cinder.simulation.workload;
 
-import java.util.stream.Stream;
-import io.cinder.core.id.TableId;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.HashMultiset;
+import io.cinder.core.id.TableId;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.routine.CreateRoutineLoad;
 import io.cinder.protocol.routine.ListRoutineLoads;
@@ -24,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /// The producer, the operator and the reader of a routine load. Every read must show a prefix of each partition that
 /// agrees with the stored offsets.
@@ -39,7 +38,8 @@ final class RoutineLoadClient {
     private final RoutineLoadSpec spec;
 
     /// @param lineTableId the child table of a topic with receipts; otherwise null
-    RoutineLoadClient(SimulatedCluster cluster, SimulatedTopic topic, TableDescriptor table, @Nullable TableId lineTableId) {
+    RoutineLoadClient(
+            SimulatedCluster cluster, SimulatedTopic topic, TableDescriptor table, @Nullable TableId lineTableId) {
         spec = new RoutineLoadSpec(
                 TABLE,
                 "",
@@ -112,13 +112,16 @@ final class RoutineLoadClient {
 
     /// Checks that one snapshot has the same rows in the table and in its child table.
     CompletableFuture<?> compareLines() {
-        return ReceiptClient.scanTables(cluster, table.id(), spec.childTableIds().getFirst(), null)
+        return ReceiptClient.scanTables(
+                        cluster, table.id(), spec.childTableIds().getFirst(), null)
                 .thenAccept(result -> result.ifPresent(rows -> {
                     if (!HashMultiset.create(rows.getKey()).equals(HashMultiset.create(rows.getValue()))) {
                         throw new PromiseViolation(
                                 Promise.ATOMIC,
                                 "A snapshot of a routine load has headerCount=%d with lineCount=%d or other lines"
-                                        .formatted(rows.getKey().size(), rows.getValue().size()));
+                                        .formatted(
+                                                rows.getKey().size(),
+                                                rows.getValue().size()));
                     }
                 }));
     }

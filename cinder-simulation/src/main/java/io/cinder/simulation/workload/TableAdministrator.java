@@ -118,7 +118,9 @@ final class TableAdministrator {
             simulation.await(alterColumns(kept));
         }
         for (TableDescriptor table : catalog.tables()) {
-            if (!table.id().equals(kept.id()) && !List.of(RoutineLoadClient.TABLE, RoutineLoadClient.LINE_TABLE).contains(table.getName())) {
+            if (!table.id().equals(kept.id())
+                    && !List.of(RoutineLoadClient.TABLE, RoutineLoadClient.LINE_TABLE)
+                            .contains(table.getName())) {
                 simulation.await(dropTable(table.getName()));
             }
         }

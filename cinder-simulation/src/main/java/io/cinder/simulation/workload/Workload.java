@@ -91,7 +91,9 @@ public final class Workload {
         this.usesTwoPhases = random.nextInt(3) == 0;
         this.fileLoads = random.nextInt(3) == 0 ? Optional.of(new FileLoadClient(cluster)) : Optional.empty();
         this.loadsSeveralTables = cluster.getSimulation().getSeed() >= FIRST_MULTI_TABLE_SEED;
-        this.topic = random.nextInt(loadsSeveralTables ? 2 : 4) == 0 ? Optional.of(RoutineLoadClient.connectNodes(cluster, loadsSeveralTables)) : Optional.empty();
+        this.topic = random.nextInt(loadsSeveralTables ? 2 : 4) == 0
+                ? Optional.of(RoutineLoadClient.connectNodes(cluster, loadsSeveralTables))
+                : Optional.empty();
     }
 
     /// Makes the rows of the tables from [#createTables] move to an object store.
@@ -121,9 +123,13 @@ public final class Workload {
         if (topic.isPresent()) {
             var schema = new TableSchema(1, Payload.COLUMNS, List.of(1), List.of(1), 2, null);
             var client = new RoutineLoadClient(
-                    cluster, topic.get(), simulation.await(administrator.createTable(RoutineLoadClient.TABLE, schema)),
+                    cluster,
+                    topic.get(),
+                    simulation.await(administrator.createTable(RoutineLoadClient.TABLE, schema)),
                     loadsSeveralTables
-                            ? simulation.await(administrator.createTable(RoutineLoadClient.LINE_TABLE, schema)).id()
+                            ? simulation
+                                    .await(administrator.createTable(RoutineLoadClient.LINE_TABLE, schema))
+                                    .id()
                             : null);
             simulation.await(client.startJob());
             routineLoad = Optional.of(client);
@@ -151,7 +157,8 @@ public final class Workload {
             repeatOperation(600, () -> client.readTables(null));
         });
         if (loadsSeveralTables) {
-            receipts.ifPresent(client -> IntStream.range(0, 3).forEach(_ -> repeatOperation(600, client::loadRandomPayload)));
+            receipts.ifPresent(
+                    client -> IntStream.range(0, 3).forEach(_ -> repeatOperation(600, client::loadRandomPayload)));
             routineLoad.ifPresent(client -> repeatOperation(600, client::compareLines));
         }
         views.ifPresent(client -> {
