@@ -44,6 +44,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /// Closes the generations of views that have reached their age or lost a replica, and lets nodes flush the closed ones.
 ///
@@ -95,13 +96,15 @@ public final class ViewFlushPlanner implements LeaderTask {
     /// The flush of one closed generation.
     private static final class Progress {
         final long endPosition;
+        final long startLogTimeMillis;
         final List<Attempt> attempts = new ArrayList<>();
         final SetMultimap<Integer, NodeId> lostReplicasByBucket = HashMultimap.create();
         final Multiset<Source> failureCounts = HashMultiset.create();
         int timeoutCount;
 
-        Progress(long endPosition) {
-            this.endPosition = endPosition;
+        Progress(ViewGenerations.Closed generation) {
+            endPosition = generation.endPosition();
+            startLogTimeMillis = generation.startLogTimeMillis();
         }
     }
 
@@ -192,8 +195,8 @@ public final class ViewFlushPlanner implements LeaderTask {
             if (visitedCount >= MAX_VISITED_TABLET_COUNT) {
                 return;
             }
-            Progress progress =
-                    flushes.computeIfAbsent(buffered.partition.getId(), _ -> new Progress(buffered.getOpenStart()));
+            Progress progress = flushes.computeIfAbsent(
+                    buffered.partition.getId(), _ -> new Progress(requireNonNull(buffered.stored.closed())));
             BitSet dueBuckets = buffered.listUnflushedBuckets();
             cancelAttempts(progress, attempt -> !attempt.getBuckets().stream().allMatch(dueBuckets::get));
             progress.attempts.stream()
@@ -239,6 +242,8 @@ public final class ViewFlushPlanner implements LeaderTask {
         Stream<Source> buffers = liveIds.stream()
                 .filter(BufferingAssignments.getReplicas(tablet).listReadableNodeIds(descriptor)::contains)
                 .filter(nodeId -> !progress.lostReplicasByBucket.containsEntry(bucket, nodeId))
+                // A replica that was away would first wait for its deltas, for seconds.
+                .filter(nodeId -> nodes.getNode(nodeId).changeLogTimeMillis() <= progress.startLogTimeMillis)
                 .map(nodeId -> new Source(nodeId, /* readsBaseRows= */ false));
         List<Source> runningSources = progress.attempts.stream()
                 .filter(attempt -> attempt.getBuckets().get(bucket))
@@ -304,7 +309,8 @@ public final class ViewFlushPlanner implements LeaderTask {
                             .forEach(bucket -> progress.lostReplicasByBucket.put(bucket, source.nodeId()));
                 },
                 failure -> {
-                    LOG.debug("Cannot flush partitionId={}: {}", flush.partitionId(), failure.getCode());
+                    LOG.atLevel(source.readsBaseRows() ? Level.INFO : Level.DEBUG)
+                            .log("Cannot flush partitionId={}: {}", flush.partitionId(), failure.getCode());
                     progress.failureCounts.add(source);
                     progress.timeoutCount += failure.getCode() == ErrorCode.TIMEOUT ? 1 : 0;
                     scheduler.schedule(RETRY_DELAY, () -> progress.attempts.remove(attempt));

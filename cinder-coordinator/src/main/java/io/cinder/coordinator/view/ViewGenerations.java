@@ -59,7 +59,7 @@ public final class ViewGenerations implements ViewMaintenance {
             BitSet buckets,
             long startLogTimeMillis) {}
 
-    record Closed(long endPosition, List<TabletVersionRanges> versions) {}
+    record Closed(long endPosition, List<TabletVersionRanges> versions, long startLogTimeMillis) {}
 
     record Stored(
             TabletId firstTabletId,
@@ -258,7 +258,7 @@ public final class ViewGenerations implements ViewMaintenance {
                 versions.add(gap == null ? added : added.subtract(gap));
             }
         }
-        storeGenerations(buffered, new Closed(base.getVersionSum(), versions), null);
+        storeGenerations(buffered, new Closed(base.getVersionSum(), versions, open.startLogTimeMillis()), null);
         setUnflushedBuckets(buffered, open.buckets());
     }
 

@@ -493,7 +493,7 @@ public final class DistributedQueryEngine implements QueryEngine {
     /// Returns the plan that replaces one whose views have failed.
     private PlanNode admitTablePlan(
             QueryPlanner planner, CinderException failure, QueryResources resources, OverloadControl.Ticket ticket) {
-        viewFallback.checkTableScan(planner.getViews(), failure);
+        viewFallback.admitTableScan(planner.getViews(), failure, resources);
         PlanNode root = planner.createTablePlan();
         admitPlan(planner.listTargets(root), List.of(), resources, ticket);
         return root;

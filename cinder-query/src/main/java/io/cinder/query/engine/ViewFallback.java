@@ -3,6 +3,7 @@ package io.cinder.query.engine;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.math.LongMath;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
@@ -15,6 +16,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.concurrent.Semaphore;
 
 /// Keeps the queries of a materialized view from its table while that costs more than the wait for the view.
 /// Thread-safe.
@@ -38,6 +40,7 @@ final class ViewFallback {
     private final PeerHealth peers;
     private final Cache<Removal, Long> firstWaitNanos =
             CacheBuilder.newBuilder().maximumSize(1_000).build();
+    private final Semaphore tableScanPermit = new Semaphore(1, /* fair= */ true);
     private final Counter decisionCount;
 
     ViewFallback(NodeContext node, PrometheusRegistry registry) {
@@ -71,13 +74,17 @@ final class ViewFallback {
         return waits;
     }
 
-    /// Throws a retryable error instead of letting the table replace the views that `views` has used.
-    void checkTableScan(ViewRewriter views, CinderException failure) {
+    /// Blocks until the table may replace the views that `views` has used, or throws a retryable error. While a
+    /// flush can bring those back, one such query runs at a time, so that the scan of that flush gets processors
+    /// and memory.
+    void admitTableScan(ViewRewriter views, CinderException failure, QueryResources query) {
         boolean isTransient = failure.getCode() == ErrorCode.VERSION_NOT_AVAILABLE
                 || failure.getCode() == ErrorCode.REPLICA_NOT_FOUND
                 || failure.getCode() == ErrorCode.UNREACHABLE;
         long rowCount = views.countRecoverableRows(nodeId -> peers.getStatus(nodeId) != PeerHealth.Status.DOWN);
-        boolean isRefused = isTransient && rowCount > MAX_REPLACING_SCAN_TIME.toNanos() / NANOS_PER_ROW;
+        boolean isRefused = isTransient
+                && rowCount > 0
+                && (rowCount > MAX_REPLACING_SCAN_TIME.toNanos() / NANOS_PER_ROW || !tryAcquirePermit(query));
         decisionCount.labelValues(isRefused ? "refused" : "table").inc();
         if (isRefused) {
             throw new CinderException(
@@ -86,5 +93,15 @@ final class ViewFallback {
                             .formatted(rowCount),
                     failure);
         }
+    }
+
+    private boolean tryAcquirePermit(QueryResources query) {
+        boolean isAcquired = query.getDeadline()
+                .runBlocking(
+                        () -> Uninterruptibles.tryAcquireUninterruptibly(tableScanPermit, MAX_REPLACING_SCAN_TIME));
+        if (isAcquired) {
+            query.addCleanupAction(tableScanPermit::release);
+        }
+        return isAcquired;
     }
 }

@@ -71,7 +71,7 @@ class ViewFaultTest {
                     cluster,
                     "CREATE TABLE sales (store INT, amount INT) DISTRIBUTED BY HASH(store) BUCKETS 2",
                     "CREATE MATERIALIZED VIEW totals DISTRIBUTED BY HASH(store) BUCKETS 4 AS " + TOTALS);
-            // A replica would compute a few deltas by itself.
+            // A replica could compute a few deltas by itself.
             for (int batch = 0; batch < 20; batch++) {
                 database.pushRows(
                         "sales",
