@@ -1,5 +1,7 @@
 package io.cinder.coordinator.fileload;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
@@ -24,13 +26,17 @@ import io.cinder.protocol.fileload.FileTask;
 import io.cinder.protocol.fileload.FileTaskResult.SplitLoaded;
 import io.cinder.protocol.fileload.SubmitFileLoad;
 import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.CreatePartitions;
 import io.cinder.protocol.transaction.WriteTarget;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -138,7 +144,7 @@ public final class FileLoadCommands {
             return Optional.empty();
         }
         long snapshot = getOverwriteSnapshot(job, overwrite);
-        return streamOverwrittenPartitions(catalog, job, overwrite)
+        return streamOverwrittenPartitions(job, overwrite)
                 .filter(partition -> partition.getLastCommitIndex() > snapshot)
                 .findFirst()
                 .map(partition ->
@@ -151,10 +157,9 @@ public final class FileLoadCommands {
     private Optional<String> findRenameConflict(FileLoadJob job) {
         return Optional.ofNullable(job.getSpec().overwrite())
                 .map(FileLoadSpec.Overwrite::unchangedSinceIndex)
-                .filter(snapshot -> catalog.findTable(
-                                job.getDefinition().table().id())
-                        .filter(table -> table.isRenamedAfter(snapshot))
-                        .isPresent())
+                .filter(snapshot -> job.getDefinition().listTables().stream()
+                        .flatMap(table -> catalog.findTable(table.id()).stream())
+                        .anyMatch(table -> table.isRenamedAfter(snapshot)))
                 .map(
                         "The table had a RENAME, SWAP or RECOVER after snapshot %d; set overwrite_force=true to overwrite regardless"
                                 ::formatted);
@@ -166,10 +171,13 @@ public final class FileLoadCommands {
             return Optional.empty();
         }
         long snapshot = getOverwriteSnapshot(job, overwrite);
-        return catalog.findTable(job.getDefinition().table().id())
-                .flatMap(table -> committer
-                        .getOverwrites()
-                        .findRemovalConflict(table, snapshot, overwrite.partitionKeys()::contains))
+        return findOverwrittenKeys(job, overwrite).entrySet().stream()
+                .flatMap(
+                        keys -> committer
+                                .getOverwrites()
+                                .findRemovalConflict(keys.getKey(), snapshot, keys.getValue()::contains)
+                                .stream())
+                .findFirst()
                 .map(conflict -> "%s, after snapshot %d; set overwrite_force=true to overwrite regardless"
                         .formatted(conflict, snapshot));
     }
@@ -184,14 +192,24 @@ public final class FileLoadCommands {
         return Optional.ofNullable(job.getSpec().overwrite())
                 .filter(overwrite -> overwrite.unchangedSinceIndex() != FileLoadSpec.Overwrite.FORCED)
                 .flatMap(overwrite -> conflicts.findPreparedConflict(
-                        streamOverwrittenPartitions(catalog, job, overwrite).toList()))
+                        streamOverwrittenPartitions(job, overwrite).toList()))
                 .map(conflict -> conflict + "; set overwrite_force=true to discard its rows");
     }
 
-    private static Stream<PartitionState> streamOverwrittenPartitions(
-            CatalogState catalog, FileLoadJob job, FileLoadSpec.Overwrite overwrite) {
-        return catalog.findTable(job.getDefinition().table().id()).stream()
-                .flatMap(table -> overwrite.partitionKeys().stream().flatMap(key -> table.findPartition(key).stream()));
+    private Stream<PartitionState> streamOverwrittenPartitions(FileLoadJob job, FileLoadSpec.Overwrite overwrite) {
+        return findOverwrittenKeys(job, overwrite).entrySet().stream()
+                .flatMap(keys -> keys.getValue().stream().flatMap(key -> keys.getKey().findPartition(key).stream()));
+    }
+
+    /// Returns the partition keys of each target that exists, in the order of the targets.
+    private Map<TableState, List<Long>> findOverwrittenKeys(FileLoadJob job, FileLoadSpec.Overwrite overwrite) {
+        Map<TableState, List<Long>> keysByTable = new LinkedHashMap<>();
+        List<TableDescriptor> tables = job.getDefinition().listTables();
+        for (int index = 0; index < tables.size(); index++) {
+            List<Long> keys = overwrite.getPartitionKeys(index);
+            catalog.findTable(tables.get(index).id()).ifPresent(table -> keysByTable.put(table, keys));
+        }
+        return keysByTable;
     }
 
     private void cancelUnauthorizedJobs() {
@@ -244,10 +262,16 @@ public final class FileLoadCommands {
         if (overwrite != null) {
             checkSnapshotExists(overwrite.unchangedSinceIndex());
         }
-        List<Long> overwrittenKeys = overwrite == null
-                ? List.of()
-                : overwrite.partitionKeys().stream().distinct().toList();
-        allocator.checkCapacity(table.getDescriptor().definition(), overwrittenKeys.size());
+        List<TableState> tables = command.begin().listTargets().stream()
+                .map(target -> catalog.getTable(target.tableId()))
+                .toList();
+        ListMultimap<TableState, Long> overwrittenKeys = LinkedListMultimap.create();
+        for (int index = 0; overwrite != null && index < tables.size(); index++) {
+            overwrittenKeys.putAll(tables.get(index), new LinkedHashSet<>(overwrite.getPartitionKeys(index)));
+        }
+        // Each table is checked as if it got the partitions of all, because none is created yet.
+        tables.forEach(target -> allocator.checkCapacity(target.getDescriptor().definition(), overwrittenKeys.size()));
+
         switch (transactionCommands.beginTransaction(command.begin())) {
             case BeginTransaction.LabelCommitted(CommittedLoad load) -> {
                 checkSameLoad(
@@ -264,15 +288,12 @@ public final class FileLoadCommands {
                         store.getStamp(),
                         command,
                         table.getDescriptor(),
-                        overwrittenKeys.stream()
+                        overwrittenKeys.entries().stream()
                                 .map(key -> allocator
-                                        .createStagedPartition(table, key)
+                                        .createStagedPartition(key.getKey(), key.getValue())
                                         .getId())
                                 .toList(),
-                        command.begin().otherTargets().stream()
-                                .map(target ->
-                                        catalog.getTable(target.tableId()).getDescriptor())
-                                .toList()));
+                        tables.stream().skip(1).map(TableState::getDescriptor).toList()));
         }
     }
 

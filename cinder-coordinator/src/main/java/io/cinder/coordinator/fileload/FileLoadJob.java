@@ -26,8 +26,7 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class FileLoadJob permits RunJob, StagingJob {
     /// @param table with the schema of the submission, which all tasks use
     /// @param stagedPartitionIds the hidden partitions that an overwrite fills
-    /// @param otherTables like `table`, for the other targets of the begin; only a [RunJob] without an overwrite
-    ///     has any
+    /// @param otherTables like `table`, for the other targets of the begin; only a [RunJob] has any
     record Definition(
             TransactionId id,
             EntryStamp submission,

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.fileload;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TabletState;
@@ -134,7 +135,11 @@ final class TabletAssigner {
         if (job.getSpec().overwrite() == null) {
             return context.catalog().getTable(table.id())::findPartition;
         }
-        Map<Long, PartitionState> staged = Maps.uniqueIndex(jobs.getStagedPartitions(job), PartitionState::getKey);
+        Map<Long, PartitionState> staged = Maps.uniqueIndex(
+                Iterables.filter(
+                        jobs.getStagedPartitions(job),
+                        partition -> partition.getTable().getId().equals(table.id())),
+                PartitionState::getKey);
         return key -> Optional.ofNullable(staged.get(key));
     }
 

@@ -45,9 +45,23 @@ public record FileLoadSpec(
     ///
     /// @param unchangedSinceIndex the load fails if a partition has a commit after this log index; 0 stands for
     ///     the index of the submission
-    public record Overwrite(List<Long> partitionKeys, long unchangedSinceIndex) {
+    /// @param otherPartitionKeys like `partitionKeys`, for each of the job's other targets
+    public record Overwrite(List<Long> partitionKeys, long unchangedSinceIndex, List<List<Long>> otherPartitionKeys) {
         /// The `unchangedSinceIndex` that lets the load discard any rows.
         public static final long FORCED = Long.MAX_VALUE;
+
+        public Overwrite(List<Long> partitionKeys, long unchangedSinceIndex) {
+            this(partitionKeys, unchangedSinceIndex, List.of());
+        }
+
+        public List<Long> getPartitionKeys(int tableIndex) {
+            return tableIndex == 0 ? partitionKeys : otherPartitionKeys.get(tableIndex - 1);
+        }
+
+        /// Returns the text that enters the fingerprint of the job.
+        public String getCanonicalForm() {
+            return "overwrite " + partitionKeys + (otherPartitionKeys.isEmpty() ? "" : otherPartitionKeys);
+        }
     }
 
     /// Returns the targets that are the table and the child tables of an element of `inputOptions`.

@@ -113,10 +113,8 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
         TableDescriptor table = tables.getFirst();
         if (tables.size() > 1) {
             Feature.TABLE_WRITES.checkEnabled(context.readCatalog().featureLevel());
-            properties.checkAppends();
         }
-        FileLoadSpec.Overwrite overwrite = properties.createOverwrite(
-                load.descriptions(), table.getSchema().partitioning());
+        FileLoadSpec.Overwrite overwrite = properties.createOverwrite(load.descriptions(), descriptions, tables);
         for (TableDescriptor target : tables) {
             context.getAccount()
                     .checkPrivilege(FileLoadSpec.getRequiredPrivilege(overwrite), databaseName, target.getName());
@@ -138,7 +136,7 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                     source.restrictToScope(scope),
                     descriptions,
                     Lists.transform(tables, TableDescriptor::definition),
-                    overwrite == null ? "append" : "overwrite " + overwrite.partitionKeys(),
+                    overwrite == null ? "append" : overwrite.getCanonicalForm(),
                     context.getListingMemory()::addBytes);
             files = plan.limitChangeTimes(source);
         }

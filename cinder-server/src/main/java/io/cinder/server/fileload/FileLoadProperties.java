@@ -2,17 +2,18 @@ package io.cinder.server.fileload;
 
 import static io.cinder.format.OptionReader.checkOption;
 
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Partitioning;
+import io.cinder.core.schema.TableSchema;
 import io.cinder.core.schema.Values;
 import io.cinder.format.ChildTable;
 import io.cinder.format.InputDialect;
 import io.cinder.format.InputOptions;
 import io.cinder.format.OptionReader;
+import io.cinder.load.file.FileLoadPlan;
 import io.cinder.load.file.FileOptions;
 import io.cinder.protocol.fileload.FileLoadSpec;
 import io.cinder.protocol.fileload.InputFile;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.sql.statement.FileLoadStatement;
 import io.cinder.sql.statement.PartitionNames;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The `PROPERTIES` of `LOAD LABEL`. Those that do not concern the job are defaults for its input options.
@@ -101,31 +103,68 @@ final class FileLoadProperties {
         return options;
     }
 
-    /// Throws for an overwrite, which a load into several tables does not support.
-    void checkAppends() {
-        if (overwrites) {
-            throw new CinderException(
-                    ErrorCode.UNSUPPORTED,
-                    "overwrite=true requires a load into one table; load other tables, and copy them with INSERT OVERWRITE in one transaction");
-        }
-    }
-
+    /// @param statedDescriptions in the order of `descriptions`
     FileLoadSpec.@Nullable Overwrite createOverwrite(
-            List<FileLoadStatement.DataDescription> descriptions, @Nullable Partitioning partitioning) {
+            List<FileLoadStatement.DataDescription> statedDescriptions,
+            List<FileLoadPlan.DataDescription> descriptions,
+            List<TableDescriptor> tables) {
         if (!overwrites) {
             return null;
         }
+        List<Set<Long>> keysByTable =
+                Stream.<Set<Long>>generate(TreeSet::new).limit(tables.size()).toList();
+        for (int index = 0; index < descriptions.size(); index++) {
+            List<Integer> tableIndexes = descriptions.get(index).tableIndexes();
+            TableSchema schema = tables.get(tableIndexes.getFirst()).getSchema();
+            List<Long> keys = parsePartitionNames(
+                    schema.partitioning(), statedDescriptions.get(index).partitionNames());
+            tableIndexes.forEach(tableIndex -> keysByTable.get(tableIndex).addAll(keys));
+            List<ChildTable> children =
+                    ChildTable.parseTables(descriptions.get(index).options());
+            for (int childIndex = 0; childIndex < children.size(); childIndex++) {
+                checkAligned(
+                        children.get(childIndex),
+                        tables.get(tableIndexes.get(childIndex + 1)).getSchema(),
+                        schema);
+            }
+        }
+        List<List<Long>> keyLists = keysByTable.stream().map(List::copyOf).toList();
+        return new FileLoadSpec.Overwrite(
+                keyLists.getFirst(), unchangedSinceIndex, keyLists.subList(1, keyLists.size()));
+    }
+
+    /// Otherwise the overwrite would remove child rows of the parent rows that it keeps, or leave those of others.
+    private static void checkAligned(ChildTable child, TableSchema schema, TableSchema parentSchema) {
+        Partitioning own = schema.partitioning();
+        Partitioning parent = parentSchema.partitioning();
+        boolean isAligned = (own == null || parent == null)
+                ? own == null && parent == null
+                : own.unit() == parent.unit()
+                        && child.parentKeys().stream()
+                                .anyMatch(key -> isPartitionColumn(key.columnName(), schema, own)
+                                        && isPartitionColumn(key.parentColumnName(), parentSchema, parent));
+        checkOption(
+                isAligned,
+                "overwrite=true requires that child table '%s' is partitioned like its parent table: by the same unit of a column in parent_keys, or neither of them"
+                        .formatted(child.tableName()));
+    }
+
+    private static boolean isPartitionColumn(String name, TableSchema schema, Partitioning partitioning) {
+        return schema.findColumn(name)
+                .filter(column -> column.id() == partitioning.columnId())
+                .isPresent();
+    }
+
+    private static List<Long> parsePartitionNames(@Nullable Partitioning partitioning, List<String> names) {
         if (partitioning == null) {
-            return new FileLoadSpec.Overwrite(List.of(Partitioning.DEFAULT_PARTITION_KEY), unchangedSinceIndex);
+            return List.of(Partitioning.DEFAULT_PARTITION_KEY);
         }
-        Set<Long> keys = new TreeSet<>();
-        for (FileLoadStatement.DataDescription description : descriptions) {
-            checkOption(
-                    !description.partitionNames().isEmpty(),
-                    "overwrite=true on a partitioned table requires PARTITION (...) in each data description");
-            description.partitionNames().forEach(name -> keys.add(parsePartitionName(partitioning, name)));
-        }
-        return new FileLoadSpec.Overwrite(List.copyOf(keys), unchangedSinceIndex);
+        checkOption(
+                !names.isEmpty(),
+                "overwrite=true on a partitioned table requires PARTITION (...) in each data description");
+        return names.stream()
+                .map(name -> parsePartitionName(partitioning, name))
+                .toList();
     }
 
     private static long parsePartitionName(Partitioning partitioning, String name) {

@@ -99,13 +99,52 @@ class MultiTableFileLoadTest {
     }
 
     @Test
-    void refusesAnOverwriteAndAUserWhoCannotLoadEachTable() {
+    void overwritesThePartitionsOfAllTablesUnlessOneHasChanged() {
+        execute("INSERT INTO receipts VALUES (9, '2027-01-01', 5)");
+        execute("INSERT INTO receipt_lines VALUES (9, '2027-01-01', 0, 'A', 5), (8, '2027-01-05', 0, 'A', 5)");
+        long snapshot = cluster.sendRequest(0, RawRequest.ofSql(database, "SELECT * FROM receipts"))
+                .parseJson()
+                .required("snapshot")
+                .asLong();
+        execute("INSERT INTO receipt_lines VALUES (9, '2027-01-02', 1, 'A', 5)");
+        String statement = TWO_TABLES.replace("receipt_lines", "receipt_lines PARTITION (p20270101, p20270102)");
+
+        assertThat(runJob(statement.formatted(", 'overwrite' = 'true', 'overwrite_snapshot' = '" + snapshot + "'"))
+                        .errorMessage())
+                .contains("received a commit");
+        assertThat(countRows()).isEqualTo("1|3|0");
+
+        assertThat(runJob(statement.formatted(", 'overwrite' = 'true'")).errorMessage())
+                .isEmpty();
+        assertThat(countRows()).isEqualTo("2|4|0");
+    }
+
+    @Test
+    void overwritesOnlyAChildTableThatIsPartitionedLikeItsParent() throws IOException {
+        execute(
+                "CREATE TABLE daily (id BIGINT NOT NULL, day DATE NOT NULL, total INT) PARTITION BY date_trunc('day', day)");
+        execute("INSERT INTO daily VALUES (9, '2027-01-01', 5), (8, '2027-01-05', 5)");
+        execute("INSERT INTO receipt_lines VALUES (9, '2027-01-01', 0, 'A', 5), (8, '2027-01-05', 0, 'A', 5)");
+        writeFile("a.json", Receipts.formatReceipt(2));
+        String statement =
+                "LOAD LABEL nightly (DATA INFILE ('DIRECTORY/a.json') INTO TABLE daily PARTITION (p20270101)) PROPERTIES ('overwrite' = 'true', %s)"
+                        .formatted(Receipts.PROPERTIES);
+
+        assertThatThrownBy(() -> runJob(statement)).hasMessageContaining("'payments' is partitioned like its parent");
+
+        assertThat(runJob(statement.replace(",payments=$.payments", "")).errorMessage())
+                .isEmpty();
+        assertThat(cluster.queryRows(
+                        database, "SELECT id FROM daily UNION ALL SELECT id FROM receipt_lines ORDER BY 1"))
+                .containsExactly("2", "2", "2", "2", "8", "8");
+    }
+
+    @Test
+    void refusesAUserWhoCannotLoadEachTable() {
         String user = "loader_of_" + database;
         execute("CREATE USER %s IDENTIFIED BY 'long-password'".formatted(user));
         execute("GRANT LOAD ON receipts TO " + user);
 
-        assertThatThrownBy(() -> runJob(TWO_TABLES.formatted(", 'overwrite' = 'true'")))
-                .hasMessageContaining("requires a load into one table");
         assertThat(Receipts.sendAsUser(cluster, user, RawRequest.ofSql(database, TWO_TABLES.formatted(""))))
                 .contains("ACCESS_DENIED", "receipt_lines");
     }
