@@ -91,11 +91,21 @@ public final class ClusterScenario {
                 /* usesTiering= */ true);
     }
 
+    /// Returns the scenario with only the base [Workload], and without rewrites.
+    static ClusterScenario withBaseWorkload(Simulation simulation) {
+        var cluster = new SimulatedCluster(simulation);
+        return new ClusterScenario(cluster, new Workload(cluster), /* usesTiering= */ false);
+    }
+
     private ClusterScenario(SimulatedCluster cluster, boolean favorsRewrites, boolean usesTiering) {
+        this(cluster, new Workload(cluster, favorsRewrites), usesTiering);
+    }
+
+    private ClusterScenario(SimulatedCluster cluster, Workload workload, boolean usesTiering) {
         this.simulation = cluster.getSimulation();
         this.cluster = cluster;
         this.usesTiering = usesTiering;
-        this.workload = new Workload(cluster, favorsRewrites);
+        this.workload = workload;
         this.faults = new FaultSchedule(cluster);
     }
 

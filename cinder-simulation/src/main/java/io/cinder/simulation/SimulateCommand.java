@@ -51,6 +51,11 @@ public final class SimulateCommand implements Callable<Integer> {
             description = "Move the rows of all tables without a key to an object store with faults.")
     private boolean usesTiering;
 
+    @Option(
+            names = "--base",
+            description = "Omit materialized views, key tables, rewrites and loads into several tables.")
+    private boolean usesBaseWorkload;
+
     @Option(names = "--debug", description = "Include DEBUG messages in a replay.")
     private boolean debug;
 
@@ -132,12 +137,14 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private ClusterScenario.Summary runScenario(Simulation simulation) {
-        return overload
-                ? new OverloadScenario(simulation).runPhases()
-                : (usesTiering
-                                ? ClusterScenario.withTiering(simulation)
-                                : new ClusterScenario(simulation, favorsRewrites))
-                        .runPhases();
+        if (overload) {
+            return new OverloadScenario(simulation).runPhases();
+        }
+        if (usesBaseWorkload) {
+            return ClusterScenario.withBaseWorkload(simulation).runPhases();
+        }
+        return (usesTiering ? ClusterScenario.withTiering(simulation) : new ClusterScenario(simulation, favorsRewrites))
+                .runPhases();
     }
 
     private void printTotals() {

@@ -24,7 +24,16 @@ class ClusterScenarioTest {
     @ParameterizedTest
     @MethodSource({"listSeeds", "listMultiTableSeeds"})
     void keepsPromisesUnderFaults(long seed) {
-        ClusterScenario.Summary summary = ClusterScenario.runSeed(seed);
+        assertHasRun(ClusterScenario.withBaseWorkload(new Simulation(seed)).runPhases());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsPromisesOfExtendedWorkloadUnderFaults(long seed) {
+        assertHasRun(ClusterScenario.runSeed(seed));
+    }
+
+    private static void assertHasRun(ClusterScenario.Summary summary) {
         assertThat(summary.faultCount()).isPositive();
         assertThat(summary.labelCount()).isPositive();
         assertThat(summary.answeredReadCount()).isPositive();

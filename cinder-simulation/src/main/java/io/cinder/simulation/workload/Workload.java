@@ -53,6 +53,7 @@ public final class Workload {
     private final TableAdministrator administrator;
     private final List<SentPayload> sentPayloads = new ArrayList<>();
     private final boolean favorsRewrites;
+    private final boolean isExtended;
     private final boolean usesTwoPhases;
     private final boolean loadsSeveralTables;
     private final Optional<FileLoadClient> fileLoads;
@@ -71,20 +72,27 @@ public final class Workload {
     private int answeredReadCount;
     private long nextTwoPhasePayloadId = FIRST_TWO_PHASE_PAYLOAD_ID;
 
-    /// Requires that `cluster` has not started yet.
+    /// Creates the base workload, which has no materialized views, key tables or loads into several tables. Requires
+    /// that `cluster` has not started yet.
     public Workload(SimulatedCluster cluster) {
-        this(cluster, /* favorsRewrites= */ false);
+        this(cluster, /* favorsRewrites= */ false, /* isExtended= */ false);
     }
 
     /// Requires that `cluster` has not started yet.
     ///
     /// @param favorsRewrites gives all tables shared tablets, and always corrects and backs up one of them
     public Workload(SimulatedCluster cluster, boolean favorsRewrites) {
+        this(cluster, favorsRewrites, /* isExtended= */ true);
+    }
+
+    private Workload(SimulatedCluster cluster, boolean favorsRewrites, boolean isExtended) {
+        this.isExtended = isExtended;
         this.favorsRewrites = favorsRewrites;
         this.cluster = cluster;
         this.random = cluster.getSimulation().getRandom();
         this.administrator = new TableAdministrator(cluster, favorsRewrites);
-        this.views = cluster.getSimulation().getSeed() % SEEDS_PER_VIEW_CLIENT == 0
+        this.views = isExtended
+                        && cluster.getSimulation().getSeed() % SEEDS_PER_VIEW_CLIENT == 0
                         && !isKeyChangeSeed(cluster.getSimulation().getSeed())
                 ? Optional.of(new ViewClient(cluster))
                 : Optional.empty();
@@ -111,13 +119,13 @@ public final class Workload {
         if (simulation.getSeed() % SEEDS_PER_CATALOG_CLIENT == 0) {
             catalogChanges = Optional.of(new CatalogClient(cluster, administrator));
         }
-        if (simulation.getSeed() % SEEDS_PER_RECEIPT_CLIENT == 1 || loadsSeveralTables) {
+        if (isExtended && (simulation.getSeed() % SEEDS_PER_RECEIPT_CLIENT == 1 || loadsSeveralTables)) {
             receipts = Optional.of(new ReceiptClient(cluster, administrator));
         }
         if (isKeyChangeSeed(simulation.getSeed())) {
             keyCounters = Optional.of(new KeyCounterClient(cluster, administrator));
         }
-        if (simulation.getSeed() % SEEDS_PER_KEY_TABLE_CLIENT == 2 || keyCounters.isPresent()) {
+        if ((isExtended && simulation.getSeed() % SEEDS_PER_KEY_TABLE_CLIENT == 2) || keyCounters.isPresent()) {
             keyChanges = Optional.of(new KeyTableClient(cluster, administrator));
         }
         if (topic.isPresent()) {
