@@ -1,5 +1,8 @@
 package io.cinder.bench.compare;
 
+import io.cinder.tools.cluster.ProcessStatistics;
+import java.util.stream.Stream;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import io.cinder.bench.scenario.ClusterMonitor;
@@ -20,7 +23,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class CinderEngine implements Engine {
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
 
-    private final SalesDatabase database;
+    private final LocalCluster cluster;
+ private final SalesDatabase database;
     private final ClusterMonitor monitor;
     private final int clientCount;
     private final AtomicInteger requestCount = new AtomicInteger();
@@ -30,7 +34,8 @@ final class CinderEngine implements Engine {
         this.monitor = new ClusterMonitor(
                 cluster.getClientConfig(),
                 cluster.getCoordinators().stream().map(LocalProcess::getHttpUrl).toList());
-        this.clientCount = clientCount;
+        this.cluster = cluster;
+ this.clientCount = clientCount;
     }
 
     @Override
@@ -85,12 +90,21 @@ final class CinderEngine implements Engine {
     }
 
     @Override
-    public void close() {
+ public double getCpuSeconds() {
+   return Stream.concat(cluster.getCoordinators().stream(), cluster.getNodes().stream()).mapToDouble(process -> ProcessStatistics.getCpuSeconds(process.getPid())).sum();
+ }
+
+ @Override
+ public void close() {
         database.close();
         monitor.close();
     }
 
-    private RawResponse sendRequest(RawRequest request) {
+    String getDatabaseName() {
+ return database.getName();
+ }
+
+ RawResponse sendRequest(RawRequest request) {
         return database.getNode(requestCount.getAndIncrement())
                 .sendRequest(request, REQUEST_TIMEOUT)
                 .requireSuccess(request.method() + " " + request.target());

@@ -11,7 +11,7 @@ import java.util.Set;
 /// One ClickHouse copy that fsyncs its parts and deduplicates batches by token, as Cinder does.
 final class ClickHouseEngine implements Engine {
     private static final Set<String> LOW_CARDINALITY_COLUMNS = Set.of("category", "payment_type", "promo_code");
-    private static final String TABLE_SETTINGS =
+    static final String TABLE_SETTINGS =
             "fsync_after_insert = 1, fsync_part_directory = 1, min_rows_to_fsync_after_merge = 1, non_replicated_deduplication_window = 10000";
 
     /// Longer than the pause between two rounds of merge selection.
@@ -70,7 +70,12 @@ final class ClickHouseEngine implements Engine {
     }
 
     @Override
-    public void close() {
+ public double getCpuSeconds() {
+ return shell.getCpuSeconds();
+ }
+
+ @Override
+ public void close() {
         shell.close();
     }
 

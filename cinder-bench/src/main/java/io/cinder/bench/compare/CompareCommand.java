@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 /// `cinder compare`. The engines run one after another, each in new processes for each workload.
 @Command(
         name = "compare",
-        subcommands = DashboardsCommand.class,
+        subcommands = {DashboardsCommand.class, CompareKeysCommand.class},
         description =
                 "Load the same files into Cinder, ClickHouse and DuckDB, and compare CPU, latency and size. It needs Node.js and npm. The last line of output is JSON.")
 public final class CompareCommand extends BaseCommand {

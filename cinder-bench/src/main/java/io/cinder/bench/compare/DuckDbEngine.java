@@ -66,7 +66,12 @@ final class DuckDbEngine implements Engine {
     }
 
     @Override
-    public void close() {
+ public double getCpuSeconds() {
+ return shell.getCpuSeconds();
+ }
+
+ @Override
+ public void close() {
         shell.close();
     }
 }

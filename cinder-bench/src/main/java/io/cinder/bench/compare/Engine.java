@@ -28,6 +28,9 @@ interface Engine extends AutoCloseable {
 
     Usage measureUsage();
 
+    /// Returns the CPU time of [#measureUsage], at no cost to the engine.
+    double getCpuSeconds();
+
     @Override
     void close();
 

@@ -1,5 +1,7 @@
 package io.cinder.bench.distributed;
 
+import io.cinder.bench.scenario.ClientGroupOptions;
+
 import static io.cinder.tools.support.UsageException.checkUsage;
 
 import io.cinder.bench.workload.BodyFormat;
@@ -40,12 +42,8 @@ public final class DriveCommand extends BaseCommand {
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
-    @Option(
-            names = "--coordinator-url",
-            split = ",",
-            paramLabel = "URL",
-            description = "With --url: HTTP URLs of the coordinators, whose metrics are then recorded too.")
-    List<URI> coordinatorUrls = new ArrayList<>();
+    @Mixin
+ ClientGroupOptions clients = new ClientGroupOptions();
 
     @Option(
             names = "--phase",
@@ -58,12 +56,8 @@ public final class DriveCommand extends BaseCommand {
     @Option(names = "--output", required = true, paramLabel = "FILE", description = "The log of this client.")
     Path output = Path.of("");
 
-    @Option(names = "--client-count", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-    int clientCount = 1;
-
-    @Option(names = "--client-index", paramLabel = "N", description = "From 0. Client 0 runs the file loads.")
-    int clientIndex;
-
+    
+    
     @Option(
             names = "--start-time",
             paramLabel = "SECONDS",
@@ -138,12 +132,7 @@ public final class DriveCommand extends BaseCommand {
     public Integer call() throws IOException {
         checkValues();
         ClientConfig config = connection.createClientConfig();
-        List<URI> coordinators = connection
-                .openLocalCluster()
-                .map(cluster -> cluster.getCoordinators().stream()
-                        .map(LocalProcess::getHttpUrl)
-                        .toList())
-                .orElse(coordinatorUrls);
+        List<URI> coordinators = clients.listCoordinatorUrls(connection);
         try (var log = new RunLog(output);
                 var database = new SalesDatabase(config, databaseName, /* hasSharedTablets= */ true)) {
             var shape = new SalesTable.Shape(
@@ -156,19 +145,19 @@ public final class DriveCommand extends BaseCommand {
             long seed = new Random().nextLong();
             var start = new RunEvent.Start(
                     String.valueOf(startEpochSecond == null ? seed : startEpochSecond),
-                    clientCount,
+                    clients.count,
                     seed,
                     (int) batchBytes,
                     sizeSpread,
                     day.toEpochDay());
             log.appendEvent(start);
-            try (var _ = new MetricsRecorder(config, coordinators, clientIndex, clientCount, log)) {
+            try (var _ = new MetricsRecorder(config, coordinators, clients.index, clients.count, log)) {
                 runPhases(
                         new ClientContext(
                                 database, log, start, requestTimeout, ignoresSlowNodes ? null : new NodeShares()),
                         shape);
             } catch (RuntimeException failure) {
-                log.appendEvent(new RunEvent.Failure("Client %d failed: %s".formatted(clientIndex, failure)));
+                log.appendEvent(new RunEvent.Failure("Client %d failed: %s".formatted(clients.index, failure)));
                 throw failure;
             } finally {
                 database.getFirstWrongAnswers().forEach(answer -> log.appendEvent(new RunEvent.Failure(answer)));
@@ -178,12 +167,8 @@ public final class DriveCommand extends BaseCommand {
     }
 
     private void checkValues() {
-        checkUsage(
-                clientIndex >= 0 && clientIndex < clientCount,
-                "--client-index=%d is not below --client-count=%d",
-                clientIndex,
-                clientCount);
-        checkUsage(clientCount == 1 || startEpochSecond != null, "Several clients need --start-time");
+        clients.checkValues();
+        checkUsage(clients.count == 1 || startEpochSecond != null, "Several clients need --start-time");
         checkUsage(
                 batchBytes > 0 && batchBytes <= 1_000_000_000 && sizeSpread >= 1,
                 "Expected a --batch-size of up to 1GB, and a --size-spread of at least 1");
@@ -201,12 +186,12 @@ public final class DriveCommand extends BaseCommand {
         var days = new LiveDays();
         var gateway = new GatewayClient(context, days);
         var dashboard = new DashboardClient(context, days);
-        NightlyLoad nightlyLoad = clientIndex == 0 && phases.stream().anyMatch(phase -> phase.fileCount() > 0)
+        NightlyLoad nightlyLoad = clients.index == 0 && phases.stream().anyMatch(phase -> phase.fileCount() > 0)
                 ? new NightlyLoad(context, fileOptions, fileUrl)
                 : null;
         try (EventProducer events = kafkaBrokers != null && hasEvents()
                         ? new EventProducer(
-                                context, shape, kafkaBrokers, Math.ceilDiv(kafkaPartitionCount, clientCount))
+                                context, shape, kafkaBrokers, Math.ceilDiv(kafkaPartitionCount, clients.count))
                         : null;
                 // Generating batches would occupy the carriers of virtual threads, and so delay the queries.
                 var platformTasks = new TaskGroup(Thread.ofPlatform().factory());
@@ -223,25 +208,25 @@ public final class DriveCommand extends BaseCommand {
                                 context.log().toMicros(schedule.startNanos),
                                 context.log().toMicros(schedule.endNanos)));
                 schedules.startTask(() -> schedule.runArrivals(
-                        phase.pushesPerSecond() / clientCount,
+                        phase.pushesPerSecond() / clients.count,
                         gateway.getLeadTime(),
                         scheduledNanos -> gateway.startPush(scheduledNanos, platformTasks)));
                 phase.queriesPerSecond().forEach((kind, rate) -> {
                     if (kind == QueryKind.FULL_SCANS) {
-                        for (int index = clientIndex; index < rate; index += clientCount) {
+                        for (int index = clients.index; index < rate; index += clients.count) {
                             schedules.startTask(
                                     () -> dashboard.repeatFullScans(schedule.startNanos, schedule.endNanos));
                         }
                         return;
                     }
                     schedules.startTask(() -> schedule.runArrivals(
-                            rate / clientCount,
+                            rate / clients.count,
                             Duration.ZERO,
                             scheduledNanos -> queries.startTask(() -> dashboard.sendQuery(kind, scheduledNanos))));
                 });
                 if (events != null) {
                     schedules.startTask(() -> schedule.runArrivals(
-                            (double) phase.eventBytesPerSecond() / clientCount / EventProducer.APPEND_BYTES,
+                            (double) phase.eventBytesPerSecond() / clients.count / EventProducer.APPEND_BYTES,
                             Duration.ZERO,
                             events::appendRecords));
                 }
@@ -255,14 +240,14 @@ public final class DriveCommand extends BaseCommand {
             }
             if (dayLength != null) {
                 days.advanceDays(runStartNanos, startNanos, dayLength, requestTimeout.multipliedBy(2), dayIndex -> {
-                    if (clientIndex == 0) {
+                    if (clients.index == 0) {
                         queries.startTask(() -> dashboard.retireDay(dayIndex));
                     }
                 });
             }
             Waits.sleepUntil(startNanos);
         }
-        if (clientIndex == 0) {
+        if (clients.index == 0) {
             dashboard.scanAllReplicas();
         }
     }

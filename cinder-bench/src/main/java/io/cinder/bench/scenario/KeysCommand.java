@@ -44,12 +44,8 @@ public final class KeysCommand extends BaseCommand {
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
-    @Option(
-            names = "--coordinator-url",
-            split = ",",
-            paramLabel = "URL",
-            description = "With --url: HTTP URLs of the coordinators, whose CPU time then counts too.")
-    List<URI> coordinatorUrls = new ArrayList<>();
+    @Mixin
+ ClientGroupOptions clients = new ClientGroupOptions();
 
     @Option(
             names = "--database",
@@ -58,12 +54,8 @@ public final class KeysCommand extends BaseCommand {
             description = "A new one for each run, and the same for all its clients. It is kept.")
     String databaseName = "";
 
-    @Option(names = "--client-count", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-    int clientCount = 1;
-
-    @Option(names = "--client-index", paramLabel = "N", description = "From 0.")
-    int clientIndex;
-
+    
+    
     @Option(
             names = "--keys",
             paramLabel = "N",
@@ -112,12 +104,8 @@ public final class KeysCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException {
-        checkUsage(
-                clientIndex >= 0 && clientIndex < clientCount,
-                "--client-index=%d is not below --client-count=%d",
-                clientIndex,
-                clientCount);
-        long ownKeyCount = keyCount / clientCount;
+        clients.checkValues();
+        long ownKeyCount = keyCount / clients.count;
         checkUsage(
                 ownKeyCount > 0
                         && ownKeyCount
@@ -127,18 +115,13 @@ public final class KeysCommand extends BaseCommand {
                 ownKeyCount);
         checkUsage(changesPerSecond > 0 && batchRowCount > 0, "--rate and --batch-rows must be positive");
         ClientConfig config = connection.createClientConfig();
-        List<URI> coordinators = connection
-                .openLocalCluster()
-                .map(cluster -> cluster.getCoordinators().stream()
-                        .map(LocalProcess::getHttpUrl)
-                        .toList())
-                .orElse(coordinatorUrls);
+        List<URI> coordinators = clients.listCoordinatorUrls(connection);
         try (var database = new SalesDatabase(config, databaseName, /* hasSharedTablets= */ false);
                 var monitor = new ClusterMonitor(config, coordinators)) {
             createTables(database);
             var generator = new ChangeGenerator(
                     new Random().nextLong(),
-                    clientIndex * ownKeyCount,
+                    clients.index * ownKeyCount,
                     (int) ownKeyCount,
                     batchRowCount,
                     ChangeGenerator.MAX_REVISION_LAG,
@@ -172,7 +155,7 @@ public final class KeysCommand extends BaseCommand {
                 "CREATE TABLE IF NOT EXISTS clients (step STRING) DISTRIBUTED BY HASH (step) BUCKETS 1 PROPERTIES ('replication_num' = '%d')"
                         .formatted(database.getReplicaCount()));
         checkUsage(
-                database.fetchRowCount("clients WHERE step = 'preloaded'") < clientCount,
+                database.fetchRowCount("clients WHERE step = 'preloaded'") < clients.count,
                 "--database=%s holds an earlier run",
                 databaseName);
     }
@@ -215,7 +198,7 @@ public final class KeysCommand extends BaseCommand {
         ClusterMonitor.Metrics after = monitor.fetchAllMetrics();
 
         // All clients send the same number of changes.
-        double changeCount = (double) pushes.size() * batchRowCount * clientCount;
+        double changeCount = (double) pushes.size() * batchRowCount * clients.count;
         double cpuSeconds = after.getCpuSeconds() - before.getCpuSeconds();
         report.addSetting("keyCount", keyCount);
         report.addWithMinimum("changesPerSecond", changeCount / seconds, 0.98 * changesPerSecond);
@@ -245,11 +228,11 @@ public final class KeysCommand extends BaseCommand {
         var permits = new Semaphore(MAX_REQUEST_COUNT);
         try (var requests = new TaskGroup(Thread.ofPlatform().factory())) {
             for (int index = 0;
-                    index < totalPerSecond / clientCount * duration.toNanos() / 1e9 && !requests.hasFailed();
+                    index < totalPerSecond / clients.count * duration.toNanos() / 1e9 && !requests.hasFailed();
                     index++) {
                 int requestIndex = index;
                 long scheduledNanos =
-                        startNanos + (long) (((double) index * clientCount + clientIndex) * 1e9 / totalPerSecond);
+                        startNanos + (long) (((double) index * clients.count + clients.index) * 1e9 / totalPerSecond);
                 Waits.sleepUntil(scheduledNanos - LEAD_TIME.toNanos());
                 permits.acquireUninterruptibly();
                 requests.startTask(() -> {
@@ -267,10 +250,10 @@ public final class KeysCommand extends BaseCommand {
         database.getClient()
                 .executeQuery(
                         databaseName,
-                        "INSERT INTO clients WITH LABEL %s_%d VALUES ('%s')".formatted(step, clientIndex, step));
+                        "INSERT INTO clients WITH LABEL %s_%d VALUES ('%s')".formatted(step, clients.index, step));
         Waits.waitUntil(
                 "all clients have " + step,
                 BARRIER_TIMEOUT,
-                () -> database.fetchRowCount("clients WHERE step = '%s'".formatted(step)) == clientCount);
+                () -> database.fetchRowCount("clients WHERE step = '%s'".formatted(step)) == clients.count);
     }
 }
