@@ -140,8 +140,8 @@ final class TabletRouter {
         Map<TabletPart, List<Prepare.PendingSegment>> segmentsByPart = new LinkedHashMap<>();
         for (EncodedSegment segment : segments) {
             PartitionDescriptor partition = getPartition(segment);
-            if (getTable().getSchema().isKeyTable()) {
-                listKeyParts(segment, partition)
+            // The descriptor of a restore has only the tablet that it fills.
+ if (getTable().getSchema().isKeyTable() && partition.tablets().size() >= partition.bucketCount()) { listKeyParts(segment, partition)
                         .forEach(part -> segmentsByPart
                                 .computeIfAbsent(part, _ -> new ArrayList<>(1))
                                 .add(part.addSegment(segment)));
