@@ -31,6 +31,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 - [Storage of key tables](key-storage.md)
 - [Loads, deletes and column changes of key tables](key-table-loads.md)
+- [Partial updates and UPDATE](partial-updates.md)
+- [Splits of key tablets](key-splits.md)
 - [Materialized views](materialized-views.md)
 - [Merges that combine rows](merge-rule.md)
 - [View deltas in memory](view-buffers.md)

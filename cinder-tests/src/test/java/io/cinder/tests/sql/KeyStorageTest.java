@@ -106,6 +106,22 @@ class KeyStorageTest {
     }
 
     @Test
+    void purgeErasesDeletedKeysAfterAnOverwrite() throws IOException {
+        database = cluster.createDatabase("CREATE TABLE stock (email STRING, units INT) PRIMARY KEY (email) DISTRIBUTED BY HASH (email) BUCKETS 1");
+        String secret = "address-of-" + database;
+        query("INSERT INTO stock VALUES ('%s', 1), ('kept', 2)".formatted(secret));
+        query("DELETE FROM stock WHERE units = 1");
+        query("ADMIN PURGE TABLE stock");
+        assertThat(cluster.findFilesContaining(secret)).contains("data");
+
+        query("INSERT OVERWRITE TABLE stock SELECT * FROM stock");
+        query("ADMIN PURGE TABLE stock");
+
+        assertThat(cluster.findFilesContaining(secret)).isEmpty();
+        assertThat(query("SELECT * FROM stock")).containsExactly("kept|2");
+    }
+
+    @Test
     void restoresTheWinningRowsAndTombstones() {
         database = cluster.createDatabase(STOCK);
         query("CREATE REPOSITORY %s WITH LOCAL ON LOCATION 'file://%s/%s'"

@@ -1,0 +1,39 @@
+# Splits of key tablets
+
+## Problem
+
+The bucket count of a key table was fixed at `CREATE TABLE`. Too few buckets give tablets that take hours to rebuild, and too many make each
+push wait for every node. A split has to keep the history of each key, because reverts and earlier snapshots read it, and it must not abort a
+prepared load, whose segments were routed by the old layout. A Flink sink always has one open.
+
+## Options
+
+Only the last was built (db639443). The others lost on these counter-examples and estimates.
+
+| Option | Problem |
+|---|---|
+| One log entry, after which both halves share the files, and open loads commit to both | A prepared part exists under one tablet's ID. Once the other half moves, no replica can confirm it. Both halves also stay on the same nodes. |
+| Rewrite the rows into a bucket set, as for finished partitions | A key's rows would be in two tablets, and resolution reads one. |
+| Fill a staged partition with twice the buckets, and swap it in | It copies the table twice, loads write three times meanwhile, and the old partition's stay in the recycle bin would decide how long reverts work. |
+| New tablets follow only by pulling versions | After the switch, a load with the old layout needs a version in the new tablet that maps to another one in the old. |
+| **New tablets have their sources' versions: new loads write to both, and repair pulls the rest** | Twice the writes during the copy, and twice the disk space until the history expires |
+
+The package comment of `coordinator.split` has the protocol and its invariant. Four choices kept it small:
+
+- **Buckets are remainders of the hash.** With ranges, doubling moves every tablet's index, on which versions, their history, file loads and
+  restores depend. With remainders, the new tablets are appended.
+- **A segment states its own buckets,** as one hash and the greatest common divisor of its differences from the others. The router sends it
+  to every tablet that may have its rows, so no loader needs to know with which count it was encoded.
+- **Rows of the other half count as superseded.** Merges move them to history segments, and the existing rule for erasure protects the
+  queries and backups that still have the old layout.
+- **The replica asks the coordinators after each pull** whether the split still runs. A bound on versions in the assignment would not do,
+  because the source keeps merging them with newer ones.
+
+The first plan started a split at the size on disk. That does not fall until the history expires, so it would have split again at once.
+Replicas now report their live rows, with the bucket count for which they counted them.
+
+## Limits
+
+- A table with partitions is not split. A file load needs one bucket count for all partitions, so all would have to double for the largest.
+- All tablets double together. One hot value of the hash columns still makes one large tablet.
+- A started split cannot be cancelled, and binding records stay until its copy has ended.
