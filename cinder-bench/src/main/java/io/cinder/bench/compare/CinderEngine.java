@@ -1,8 +1,5 @@
 package io.cinder.bench.compare;
 
-import io.cinder.tools.cluster.ProcessStatistics;
-import java.util.stream.Stream;
-
 import static com.google.common.base.Preconditions.checkState;
 
 import io.cinder.bench.scenario.ClusterMonitor;
@@ -10,6 +7,7 @@ import io.cinder.bench.workload.RequestSample;
 import io.cinder.bench.workload.SalesDatabase;
 import io.cinder.tools.cluster.LocalCluster;
 import io.cinder.tools.cluster.LocalProcess;
+import io.cinder.tools.cluster.ProcessStatistics;
 import io.cinder.tools.support.JsonText;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
@@ -18,13 +16,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /// A new database on a running cluster, with three replicas. Batches are pushed over HTTP to each node in turn.
 final class CinderEngine implements Engine {
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
 
     private final LocalCluster cluster;
- private final SalesDatabase database;
+    private final SalesDatabase database;
     private final ClusterMonitor monitor;
     private final int clientCount;
     private final AtomicInteger requestCount = new AtomicInteger();
@@ -35,7 +34,7 @@ final class CinderEngine implements Engine {
                 cluster.getClientConfig(),
                 cluster.getCoordinators().stream().map(LocalProcess::getHttpUrl).toList());
         this.cluster = cluster;
- this.clientCount = clientCount;
+        this.clientCount = clientCount;
     }
 
     @Override
@@ -90,21 +89,23 @@ final class CinderEngine implements Engine {
     }
 
     @Override
- public double getCpuSeconds() {
-   return Stream.concat(cluster.getCoordinators().stream(), cluster.getNodes().stream()).mapToDouble(process -> ProcessStatistics.getCpuSeconds(process.getPid())).sum();
- }
+    public double getCpuSeconds() {
+        return Stream.concat(cluster.getCoordinators().stream(), cluster.getNodes().stream())
+                .mapToDouble(process -> ProcessStatistics.getCpuSeconds(process.getPid()))
+                .sum();
+    }
 
- @Override
- public void close() {
+    @Override
+    public void close() {
         database.close();
         monitor.close();
     }
 
     String getDatabaseName() {
- return database.getName();
- }
+        return database.getName();
+    }
 
- RawResponse sendRequest(RawRequest request) {
+    RawResponse sendRequest(RawRequest request) {
         return database.getNode(requestCount.getAndIncrement())
                 .sendRequest(request, REQUEST_TIMEOUT)
                 .requireSuccess(request.method() + " " + request.target());

@@ -70,12 +70,12 @@ final class ClickHouseEngine implements Engine {
     }
 
     @Override
- public double getCpuSeconds() {
- return shell.getCpuSeconds();
- }
+    public double getCpuSeconds() {
+        return shell.getCpuSeconds();
+    }
 
- @Override
- public void close() {
+    @Override
+    public void close() {
         shell.close();
     }
 

@@ -1,5 +1,6 @@
 package io.cinder.bench.compare;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.cinder.tools.support.UsageException.checkUsage;
 
 import com.google.common.base.Splitter;
@@ -26,8 +27,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
-import static com.google.common.base.Preconditions.checkState;
-
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -76,13 +75,18 @@ final class CompareKeysCommand extends BaseCommand {
     @Option(
             names = "--round-batches",
             paramLabel = "N",
-            description = "The batches between two rounds of scans. Each phase has 20 rounds. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "The batches between two rounds of scans. Each phase has 20 rounds. Default: ${DEFAULT-VALUE}.")
     int roundBatchCount = 50;
 
     @Option(names = "--buckets", paramLabel = "N", description = "Of Cinder's table. Default: ${DEFAULT-VALUE}.")
     int bucketCount = 4;
 
-    @Option(names = "--setups", split = ",", paramLabel = "NAME", description = "Of: ${COMPLETION-CANDIDATES}. Default: all.")
+    @Option(
+            names = "--setups",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Of: ${COMPLETION-CANDIDATES}. Default: all.")
     List<KeySetup> setups = new ArrayList<>(List.of(KeySetup.values()));
 
     @Mixin
@@ -169,7 +173,9 @@ final class CompareKeysCommand extends BaseCommand {
                     setup.name().toLowerCase(Locale.ROOT),
                     changesPerCpuSecond,
                     queriedChangesPerCpuSecond,
-                    Arrays.stream(scanCpuSeconds).mapToObj(seconds -> 1000 * seconds / ROUND_COUNT).toList(),
+                    Arrays.stream(scanCpuSeconds)
+                            .mapToObj(seconds -> 1000 * seconds / ROUND_COUNT)
+                            .toList(),
                     Stream.of(Scan.values())
                             .map(scan -> new RequestSamples(scanSamples.get(scan)).getPercentileMillis(50))
                             .toList());

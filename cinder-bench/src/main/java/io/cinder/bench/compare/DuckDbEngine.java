@@ -66,12 +66,12 @@ final class DuckDbEngine implements Engine {
     }
 
     @Override
- public double getCpuSeconds() {
- return shell.getCpuSeconds();
- }
+    public double getCpuSeconds() {
+        return shell.getCpuSeconds();
+    }
 
- @Override
- public void close() {
+    @Override
+    public void close() {
         shell.close();
     }
 }

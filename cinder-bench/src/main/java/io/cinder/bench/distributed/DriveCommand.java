@@ -1,16 +1,14 @@
 package io.cinder.bench.distributed;
 
-import io.cinder.bench.scenario.ClientGroupOptions;
-
 import static io.cinder.tools.support.UsageException.checkUsage;
 
+import io.cinder.bench.scenario.ClientGroupOptions;
 import io.cinder.bench.workload.BodyFormat;
 import io.cinder.bench.workload.SalesDatabase;
 import io.cinder.bench.workload.SalesTable;
 import io.cinder.client.ClientConfig;
 import io.cinder.client.NodeShares;
 import io.cinder.tools.cluster.ConnectionOptions;
-import io.cinder.tools.cluster.LocalProcess;
 import io.cinder.tools.support.BaseCommand;
 import io.cinder.tools.support.Quantities;
 import io.cinder.tools.support.TaskGroup;
@@ -43,7 +41,7 @@ public final class DriveCommand extends BaseCommand {
     ConnectionOptions connection = new ConnectionOptions();
 
     @Mixin
- ClientGroupOptions clients = new ClientGroupOptions();
+    ClientGroupOptions clients = new ClientGroupOptions();
 
     @Option(
             names = "--phase",
@@ -56,8 +54,6 @@ public final class DriveCommand extends BaseCommand {
     @Option(names = "--output", required = true, paramLabel = "FILE", description = "The log of this client.")
     Path output = Path.of("");
 
-    
-    
     @Option(
             names = "--start-time",
             paramLabel = "SECONDS",

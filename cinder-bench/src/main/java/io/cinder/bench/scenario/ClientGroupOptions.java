@@ -8,8 +8,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-
 import picocli.CommandLine.Option;
 
 /// The options of one of several clients that measure a cluster together.
@@ -27,7 +25,8 @@ public final class ClientGroupOptions {
     @Option(names = "--client-index", paramLabel = "N", description = "From 0.")
     public int index;
 
-    public void checkValues() { checkUsage(index >= 0 && index < count, "--client-index=%d is not below --client-count=%d", index, count);
+    public void checkValues() {
+        checkUsage(index >= 0 && index < count, "--client-index=%d is not below --client-count=%d", index, count);
     }
 
     public List<URI> listCoordinatorUrls(ConnectionOptions connection) throws IOException {

@@ -9,7 +9,6 @@ import io.cinder.bench.workload.SalesDatabase;
 import io.cinder.client.CinderClient;
 import io.cinder.client.ClientConfig;
 import io.cinder.tools.cluster.ConnectionOptions;
-import io.cinder.tools.cluster.LocalProcess;
 import io.cinder.tools.support.BaseCommand;
 import io.cinder.tools.support.TaskGroup;
 import io.cinder.tools.support.Waits;
@@ -45,7 +44,7 @@ public final class KeysCommand extends BaseCommand {
     ConnectionOptions connection = new ConnectionOptions();
 
     @Mixin
- ClientGroupOptions clients = new ClientGroupOptions();
+    ClientGroupOptions clients = new ClientGroupOptions();
 
     @Option(
             names = "--database",
@@ -54,8 +53,6 @@ public final class KeysCommand extends BaseCommand {
             description = "A new one for each run, and the same for all its clients. It is kept.")
     String databaseName = "";
 
-    
-    
     @Option(
             names = "--keys",
             paramLabel = "N",

@@ -141,7 +141,8 @@ final class TabletRouter {
         for (EncodedSegment segment : segments) {
             PartitionDescriptor partition = getPartition(segment);
             // The descriptor of a restore has only the tablet that it fills.
- if (getTable().getSchema().isKeyTable() && partition.tablets().size() >= partition.bucketCount()) { listKeyParts(segment, partition)
+            if (getTable().getSchema().isKeyTable() && partition.tablets().size() >= partition.bucketCount()) {
+                listKeyParts(segment, partition)
                         .forEach(part -> segmentsByPart
                                 .computeIfAbsent(part, _ -> new ArrayList<>(1))
                                 .add(part.addSegment(segment)));

@@ -134,7 +134,7 @@ final class RowCompleter {
 
     private Map<Column, ColumnChunk> completeChunks(RowGroup rowGroup, List<Column> columns) {
         Map<Column, ColumnChunk> chunks = new HashMap<>();
-        boolean isSmall = rowGroup.donor().segment().getSegment().getRowGroupCount() == 1;
+        boolean isSmall = isSmall(rowGroup.donor());
         // Concurrent readers would otherwise complete the same batch.
         synchronized (isSmall ? donors : chunks) {
             List<Column> missing = new ArrayList<>();
@@ -163,23 +163,30 @@ final class RowCompleter {
         return chunks;
     }
 
-    /// Returns `first`, and the other small segments that need `column` and can keep the result.
+    /// Returns `first`, and the other row groups of small segments that need `column` and can keep the result.
     private List<RowGroup> selectBatch(RowGroup first, Column column) {
         List<RowGroup> batch = new ArrayList<>(List.of(first));
         long remainingCount = Math.min(MAX_BATCH_ROW_COUNT, getCache(first).getFreeBytes() / estimateRowBytes())
                 - first.getRowCount();
         for (Donor donor : incomplete.values()) {
-            var other = new RowGroup(donor, 0);
-            if (!other.equals(first)
-                    && donor.segment().getSegment().getRowGroupCount() == 1
-                    && other.getRowCount() <= remainingCount
-                    && getCache(other).findChunk(createCacheKey(other, column)) == null
-                    && inheritsColumn(other, column)) {
-                batch.add(other);
-                remainingCount -= other.getRowCount();
+            for (int index = 0;
+                    isSmall(donor) && index < donor.segment().getSegment().getRowGroupCount();
+                    index++) {
+                var other = new RowGroup(donor, index);
+                if (!other.equals(first)
+                        && other.getRowCount() <= remainingCount
+                        && getCache(other).findChunk(createCacheKey(other, column)) == null
+                        && inheritsColumn(other, column)) {
+                    batch.add(other);
+                    remainingCount -= other.getRowCount();
+                }
             }
         }
         return batch;
+    }
+
+    private static boolean isSmall(Donor donor) {
+        return donor.segment().getRowCount() <= MAX_BATCH_ROW_COUNT;
     }
 
     private static CompletedChunkCache getCache(RowGroup rowGroup) {

@@ -112,7 +112,13 @@ public final class BatchEncoder {
             SortedRows sorted,
             LongConsumer onStringBytes,
             Consumer<List<RowGroup>> encodeRowGroups) {
-        List<List<RowGroup>> groups = RowGroup.splitGroups(sorted, sorted.getRowCount(), tablets::getGroup);
+        boolean hasPartialRows = schema.isKeyTable()
+                && requireNonNull(sorted.getDictionary(schema.getColumnIndex(
+                                        schema.getReplaceColumns().maskColumnId())))
+                                .getEntryCount()
+                        > 0;
+        List<List<RowGroup>> groups =
+                RowGroup.splitGroups(sorted, sorted.getRowCount(), tablets::getGroup, hasPartialRows);
         List<RowGroup> allRowGroups = new ArrayList<>(groups.size());
         groups.forEach(allRowGroups::addAll);
         onStringBytes.accept(StringCopies.sumBytes(sorted, allRowGroups));

@@ -217,10 +217,11 @@ public final class BucketSplitter {
 
         private void writeSelectedRows() {
             SortedBatch sorted = sortRows();
-            List<RowGroup> rowGroups =
-                    RowGroup.splitGroups(sorted, buffer.getSelectedCount(), row -> bucketsByRow[row]).stream()
-                            .flatMap(List::stream)
-                            .toList();
+            List<RowGroup> rowGroups = RowGroup.splitGroups(
+                            sorted, buffer.getSelectedCount(), row -> bucketsByRow[row], /* hasIncompleteRows= */ false)
+                    .stream()
+                    .flatMap(List::stream)
+                    .toList();
             for (List<RowGroup> batch : MergeRounds.partitionRowGroups(sorted, rowGroups)) {
                 encoder.encodeRowGroups(schema, sorted, batch, this::openColumn);
                 for (RowGroup rowGroup : batch) {

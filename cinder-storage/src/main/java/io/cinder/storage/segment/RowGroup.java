@@ -24,6 +24,9 @@ record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths, int[] 
     /// A merge holds several copies of the strings of each row group.
     static final int MAX_STRING_BYTES = 2 << 20;
 
+    /// The values that incomplete partial rows inherit are computed a row group at a time, and may be long strings.
+    private static final int MAX_INCOMPLETE_ROW_COUNT = 2 * Segment.BLOCK_ROW_COUNT;
+
     static int getMaxRowCount(int columnCount) {
         return Math.clamp(MAX_FIXED_WIDTH_BYTES / (Long.BYTES * columnCount), Segment.BLOCK_ROW_COUNT, MAX_ROW_COUNT);
     }
@@ -52,9 +55,10 @@ record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths, int[] 
     }
 
     /// Divides the positions from `from` to `to` into row groups, of equal size unless their strings are too long.
-    static List<RowGroup> splitRows(SortedRows sorted, int from, int to) {
+    static List<RowGroup> splitRows(SortedRows sorted, int from, int to, boolean hasIncompleteRows) {
         int columnCount = sorted.getColumnCount();
-        int maxRowCount = getMaxRowCount(columnCount);
+        int maxRowCount =
+                Math.min(getMaxRowCount(columnCount), hasIncompleteRows ? MAX_INCOMPLETE_ROW_COUNT : MAX_ROW_COUNT);
         boolean hasLongStrings = getStringBytes(sorted, sorted.hasMergedDictionary()) > MAX_STRING_BYTES;
         List<RowGroup> rowGroups = new ArrayList<>(1);
         int start = from;
@@ -70,7 +74,8 @@ record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths, int[] 
     }
 
     /// Like [#splitRows] for the first `rowCount` positions, and for each run of rows with the same group by itself.
-    static List<List<RowGroup>> splitGroups(SortedRows sorted, int rowCount, IntToLongFunction groupsByRow) {
+    static List<List<RowGroup>> splitGroups(
+            SortedRows sorted, int rowCount, IntToLongFunction groupsByRow, boolean hasIncompleteRows) {
         List<List<RowGroup>> groups = new ArrayList<>();
         int[] rowOrder = sorted.rowOrder();
         for (int start = 0; start < rowCount; ) {
@@ -85,7 +90,7 @@ record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths, int[] 
                     high = middle;
                 }
             }
-            groups.add(splitRows(sorted, start, low));
+            groups.add(splitRows(sorted, start, low, hasIncompleteRows));
             start = low;
         }
         return groups;

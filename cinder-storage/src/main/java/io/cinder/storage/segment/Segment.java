@@ -161,6 +161,14 @@ public final class Segment {
         return footer.findSection(SegmentSection.KEY_INDEX) != null;
     }
 
+    /// Returns whether it has partial rows whose inherited values no merge has stored.
+    boolean hasIncompleteRows() {
+        return computed == null
+                && hasKeyIndex()
+                && findResolutionStamp() == null
+                && openKeyIndex().hasPartialRows();
+    }
+
     /// Requires [#hasKeyIndex].
     public KeyIndex openKeyIndex() {
         SegmentSection section = requireNonNull(footer.findSection(SegmentSection.KEY_INDEX), "No key index");

@@ -238,9 +238,11 @@ public final class SegmentMerger {
         MergeBuffer buffer = prepareBuffer(schema, columns);
         var rounds = new MergeRounds(schema, columns, inputs, inputRowCount, buffer, /* scale= */ 1);
         writer.startSegment();
+        boolean hasIncompleteRows =
+                inputs.stream().anyMatch(input -> input.segment().hasIncompleteRows());
         long rowCount = 0;
         while (rounds.selectNextRows()) {
-            rowCount += writeSelectedRows(schema, buffer, maxStringBytes, combiner, output);
+            rowCount += writeSelectedRows(schema, buffer, hasIncompleteRows, maxStringBytes, combiner, output);
         }
         // The output replaces its inputs, so a miscount here would lose or double rows for good.
         long discardedRowCount = combiner == null ? 0 : combiner.getDiscardedRowCount();
@@ -276,6 +278,7 @@ public final class SegmentMerger {
     private int writeSelectedRows(
             TableSchema schema,
             MergeBuffer buffer,
+            boolean hasIncompleteRows,
             long maxStringBytes,
             @Nullable RowCombiner combiner,
             SegmentOutput output)
@@ -295,7 +298,7 @@ public final class SegmentMerger {
             rowCount = sorted.batch().getRowCount();
             columnLoader = _ -> null;
         }
-        List<RowGroup> rowGroups = RowGroup.splitRows(sorted, 0, rowCount);
+        List<RowGroup> rowGroups = RowGroup.splitRows(sorted, 0, rowCount, hasIncompleteRows);
         for (List<RowGroup> batch : MergeRounds.partitionRowGroups(sorted, rowGroups)) {
             writer.encodeRowGroups(schema, sorted, batch, columnLoader);
             for (RowGroup rowGroup : batch) {

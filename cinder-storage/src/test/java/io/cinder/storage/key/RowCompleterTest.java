@@ -95,11 +95,12 @@ class RowCompleterTest {
         schema = createSchema(/* hasSequence= */ true);
         addLoad(createLoad(COLUMNS, 90_000, 70_000, 0));
         addLoad(createLoad(List.of(COLUMNS.get(0), COLUMNS.get(3)), 90_000, 70_000, 0));
-        assertThat(segments.getLast().getSegment().getRowGroupCount()).isEqualTo(2);
+        assertThat(segments.getLast().getSegment().getRowCount(0)).isLessThanOrEqualTo(2_048);
+        addLoad(createLoad(List.of(COLUMNS.get(0), COLUMNS.get(2)), 90_000, 5_000, 0));
 
-        checkView(2, reverts, bucket, "before the merge");
+        checkView(3, reverts, bucket, "before the merge");
         mergeSegments(reverts);
-        checkView(2, reverts, bucket, "after the merge");
+        checkView(3, reverts, bucket, "after the merge");
     }
 
     @Test

@@ -107,7 +107,8 @@ class KeyStorageTest {
 
     @Test
     void purgeErasesDeletedKeysAfterAnOverwrite() throws IOException {
-        database = cluster.createDatabase("CREATE TABLE stock (email STRING, units INT) PRIMARY KEY (email) DISTRIBUTED BY HASH (email) BUCKETS 1");
+        database = cluster.createDatabase(
+                "CREATE TABLE stock (email STRING, units INT) PRIMARY KEY (email) DISTRIBUTED BY HASH (email) BUCKETS 1");
         String secret = "address-of-" + database;
         query("INSERT INTO stock VALUES ('%s', 1), ('kept', 2)".formatted(secret));
         query("DELETE FROM stock WHERE units = 1");
