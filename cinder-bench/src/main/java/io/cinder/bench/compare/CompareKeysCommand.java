@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,6 +37,7 @@ import picocli.CommandLine.Option;
                 "Apply the same upserts and deletes to a key table, a ReplacingMergeTree and a DuckDB table, and compare their answers and CPU time. The last line of output is JSON.")
 final class CompareKeysCommand extends BaseCommand {
     private static final int ROUND_COUNT = 20;
+    private static final List<Scan> SCANS = List.of(Scan.values());
 
     /// The queries of each round.
     private enum Scan {
@@ -148,7 +148,7 @@ final class CompareKeysCommand extends BaseCommand {
         private final ChangeGenerator generator;
         private final Path file;
         private final KeyModel model;
-        private final double[] scanCpuSeconds = new double[Scan.values().length];
+        private final double[] scanCpuSeconds = new double[SCANS.size()];
         private final ListMultimap<Scan, RequestSample> scanSamples = ArrayListMultimap.create();
         private int batchCount;
 
@@ -176,7 +176,7 @@ final class CompareKeysCommand extends BaseCommand {
                     Arrays.stream(scanCpuSeconds)
                             .mapToObj(seconds -> 1000 * seconds / ROUND_COUNT)
                             .toList(),
-                    Stream.of(Scan.values())
+                    SCANS.stream()
                             .map(scan -> new RequestSamples(scanSamples.get(scan)).getPercentileMillis(50))
                             .toList());
         }
@@ -193,7 +193,7 @@ final class CompareKeysCommand extends BaseCommand {
                 for (int index = 0; hasScans && index < scanCpuSeconds.length; index++) {
                     // The first scan of a round also meets the merges of its loads.
                     int scanIndex = (round + index) % scanCpuSeconds.length;
-                    scanCpuSeconds[scanIndex] += runScan(Scan.values()[scanIndex]);
+                    scanCpuSeconds[scanIndex] += runScan(SCANS.get(scanIndex));
                 }
             }
             engine.waitUntilSettled();
