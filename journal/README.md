@@ -46,6 +46,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Cursors in the MySQL protocol](mysql-cursors.md)
 - [The project's own binder and decorrelator](own-planner.md)
 - [Parallel large results take turns](parallel-results.md)
+- [Nested values are canonical JSON text](nested-types.md)
 - [The fixed cost of a dashboard query](query-cost.md)
 - [Calcite plans, and Cinder's own operators execute](query-execution.md)
 - [Queries reserve memory before they allocate it](query-memory.md)

@@ -180,6 +180,18 @@ class NestedTypesTest {
                 .anyMatch(line -> line.contains("columns=[id, lines] conditions=[>="));
     }
 
+    /// Without that, each batch would copy the array 4,096 times, and exceed the memory of a query.
+    @Test
+    void computesAFunctionOfARepeatedDocumentOnce() {
+        String document = "{\"a\":[" + "1,".repeat(99_999) + "1]}";
+        cluster.tables.loadRows("r", List.of(Arrays.asList(5L, null, null, null, document)));
+
+        assertThat(
+                        cluster.queryRows(
+                                "SELECT SUM(json_length(doc, 'a')), MAX(get_json_int(CAST(doc AS STRING), '$.a[last]')) FROM r, UNNEST(doc -> 'a') WHERE id = 5"))
+                .containsExactly("10000000000|1");
+    }
+
     @Test
     void countsTheValuesOfExactPercentilesOnTheReplicas() {
         cluster.tables.createTable("CREATE TABLE t (id INT)");

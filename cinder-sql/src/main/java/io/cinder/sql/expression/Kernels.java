@@ -33,9 +33,9 @@ final class Kernels {
         if (call.function().equals("cast") && TypeRules.isString(call.type()) && TypeRules.isString(types.getFirst())) {
             return arguments -> arguments.getVector(0);
         }
-        Optional<Evaluator> nestedKernel = NestedKernels.findKernel(call, meter, work);
-        if (nestedKernel.isPresent()) {
-            return nestedKernel.get();
+        if (call.type().isNested() || types.stream().anyMatch(DataType::isNested)) {
+            return new RepeatedRowEvaluator(
+                    NestedKernels.findKernel(call, meter, work).orElseGet(() -> new RowKernel(call, meter, work)));
         }
         var rowKernel = new RowKernel(call, meter, work);
         LongBinaryOperator operator = LongOperators.findOperator(call);
