@@ -31,9 +31,13 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Assembles and runs a coordinator process.
 public final class CoordinatorServer {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorServer.class);
+
     /// Covers one round of probes, and the rewrite of the log on a slow disk.
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(30);
 
@@ -119,6 +123,18 @@ public final class CoordinatorServer {
         new StatusRoutes(process, () -> CompletableFuture.completedFuture(log.findUnavailableReason()))
                 .registerRoutes(process.router);
         process.startHttpServer();
+        if (options.coordinators.size() > 1) {
+            warmUpLeader(process);
+        }
+    }
+
+    private static void warmUpLeader(ServerProcess process) {
+        try {
+            LeaderWarmUp.runLeader(process.environment);
+        } catch (CompletionException failure) {
+            // A pause of the process can exceed the timeout of a step.
+            LOG.warn("The warm-up failed, so this member's first election takes longer", failure);
+        }
     }
 
     private static RaftReplicatedLog startLog(ServerProcess process, CoordinatorOptions options, RocksDbStore store) {

@@ -51,8 +51,6 @@ final class LightweightNode implements PublishSubscriber.Applier {
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration HEARTBEAT_INTERVAL = StorageConfig.DEFAULT.heartbeatInterval();
-    private static final Heartbeat.GapReport NO_GAPS = new Heartbeat.GapReport(0, List.of(), List.of());
-    private static final long CAPACITY_BYTES = 1L << 40;
 
     private final NodeContext context;
     private final PushClient pushClient;
@@ -189,23 +187,11 @@ final class LightweightNode implements PublishSubscriber.Applier {
         long logIndex = subscriber.getAppliedIndex();
         var _ = context.coordinator()
                 .call(
-                        new Heartbeat(
+                        Heartbeat.ofEmptyNode(
                                 context.incarnation(),
                                 ++requestCount,
                                 logIndex,
-                                logIndex,
-                                0,
-                                CAPACITY_BYTES,
-                                CAPACITY_BYTES,
-                                NO_GAPS,
-                                FeatureLevel.SUPPORTED,
-                                Heartbeat.SizeReport.EMPTY,
-                                /* pendingLossCount= */ 0,
-                                context.environment().wallClock().millis(),
-                                /* refusesLoads= */ false,
-                                /* reclaimableBytes= */ 0,
-                                /* refusesCopies= */ false,
-                                /* taskDelayMicros= */ 0),
+                                context.environment().wallClock().millis()),
                         HEARTBEAT_INTERVAL)
                 .thenAccept(response -> subscriber.recordEventIndex(response.eventIndex()));
         getScheduler().schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeats(subscriber));

@@ -41,6 +41,29 @@ public record Heartbeat(
         boolean refusesCopies,
         int taskDelayMicros)
         implements LeaderRequest<Heartbeat.Response> {
+    /// Returns the heartbeat of a node that stores no rows, and has applied the log through `logIndex`.
+    public static Heartbeat ofEmptyNode(
+            NodeIncarnation incarnation, long sequenceNumber, long logIndex, long epochMillis) {
+        long capacityBytes = 1L << 40;
+        return new Heartbeat(
+                incarnation,
+                sequenceNumber,
+                logIndex,
+                logIndex,
+                0,
+                capacityBytes,
+                capacityBytes,
+                new GapReport(0, List.of(), List.of()),
+                FeatureLevel.SUPPORTED,
+                SizeReport.EMPTY,
+                /* pendingLossCount= */ 0,
+                epochMillis,
+                /* refusesLoads= */ false,
+                /* reclaimableBytes= */ 0,
+                /* refusesCopies= */ false,
+                /* taskDelayMicros= */ 0);
+    }
+
     /// Changes to the set of replicas with gaps.
     ///
     /// @param baseSequenceNumber the acknowledged heartbeat since which these changes accumulated; 0 if `changed`
