@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
 final class ViewDeltaSender {
     private static final Logger LOG = LoggerFactory.getLogger(ViewDeltaSender.class);
 
-    /// The deltas of about 200 MB of CSV. A larger load leaves gaps.
+    /// The deltas of about 500 MB of CSV. A larger load leaves gaps.
     private static final long MAX_SIZE_BYTES = 32 << 20;
 
     /// Each round costs a message to every node of the views.
