@@ -66,6 +66,15 @@ groups:
           summary: "The p99 time from push to visibility is {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#pushes-are-slow-or-refused
 
+      - alert: CinderViewUnreadable
+        expr: sum(rate(cinder_view_unreadable_total[1m])) > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: Queries keep failing to read a materialized view, and are slow or refused.
+          runbook: docs/runbook.md#queries-cannot-read-a-view
+
       - alert: CinderRoutineLoadPaused
         expr: max by (database, routine_load) (cinder_routine_load_paused) == 1
         for: 5m

@@ -16,10 +16,15 @@ import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.metadata.TabletVersionRanges;
 import io.cinder.protocol.metadata.ViewCoverage;
 import io.cinder.protocol.metadata.ViewSpread;
+import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.LoadCounters;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.transaction.ViewDeltas;
+import io.cinder.protocol.twophase.BeginTwoPhase;
+import io.cinder.protocol.twophase.FinishWrite;
+import io.cinder.protocol.twophase.PrepareTransaction;
+import io.cinder.protocol.twophase.WriterId;
 import io.cinder.protocol.view.CloseViewGeneration;
 import io.cinder.protocol.view.CommitViewFlush;
 import io.cinder.protocol.view.CommitViewRepair;
@@ -37,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Scripted nodes record the leader's requests for flushes, and the tests commit those.
@@ -161,6 +167,26 @@ class ViewFlushTest {
 
         commitDeltas(0);
         assertThat(countGaps()).isGreaterThan(gapCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, false", "8, 0, true", "0, 8, true"})
+    void takesDeltasOfTwoPhaseLoadOnlyWhileReplicasKeepThem(int prepareSeconds, int commitSeconds, boolean leavesGap) {
+        var writer = new WriterId(cluster.nodes.getFirst().incarnation, 1);
+        BeginTransaction begin = cluster.createBegin(table, "prepared");
+        cluster.call(new BeginTwoPhase(begin, writer, null, null));
+        CommitTransaction commit = cluster.prepareLoad(begin, 0);
+        long gapCount = countGaps();
+
+        cluster.call(new FinishWrite(writer, addDeltas(commit, 0), 0));
+        cluster.advanceSeconds(prepareSeconds);
+        cluster.call(new PrepareTransaction(
+                commit.transactionId(), 1, commit.acknowledgements(), PrepareTransaction.NO_TIMEOUT));
+        cluster.advanceSeconds(commitSeconds);
+
+        assertThat(cluster.call(commit)).isInstanceOf(CommitTransaction.Committed.class);
+        assertThat(countGaps() > gapCount).isEqualTo(leavesGap);
+        assertThat(readCoverage().flushState().hasBufferedDeltas()).isEqualTo(!leavesGap);
     }
 
     @Test

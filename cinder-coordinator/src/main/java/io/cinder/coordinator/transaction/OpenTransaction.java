@@ -8,8 +8,10 @@ import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.protocol.transaction.TransactionRecord;
+import io.cinder.protocol.transaction.ViewDeltas;
 import io.cinder.protocol.transaction.WriteTarget;
 import io.cinder.protocol.twophase.TwoPhaseState;
+import io.cinder.protocol.view.SendViewDeltas;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +36,16 @@ public record OpenTransaction(
     /// @param idleTimeout how long `state` may last without a running write; once prepared, it is the only timeout
     /// @param changeIndex the log index at which `state` was set
     public record TwoPhase(
-            TwoPhaseState state, @Nullable Duration idleTimeout, long changeIndex, long changeLogTimeMillis) {}
+            TwoPhaseState state, @Nullable Duration idleTimeout, long changeIndex, long changeLogTimeMillis) {
+        /// Returns those of the only write, unless the replicas may discard them before the commit. The prepare
+        /// and the commit each have half of the time.
+        @Nullable
+        ViewDeltas findViewDeltas(long logTimeMillis) {
+            return logTimeMillis - changeLogTimeMillis < SendViewDeltas.MAX_COMMIT_DELAY.toMillis() / 2
+                    ? state.commit().viewDeltas()
+                    : null;
+        }
+    }
 
     public long getBeginLogTimeMillis() {
         return deadlineLogTimeMillis - request.timeout().toMillis();

@@ -168,6 +168,10 @@ public final class OpenTransactions {
                         .orElse(Long.MAX_VALUE));
     }
 
+    long getLogTimeMillis() {
+        return store.getLogTimeMillis();
+    }
+
     int getFeatureLevel() {
         return store.getFeatureLevel();
     }

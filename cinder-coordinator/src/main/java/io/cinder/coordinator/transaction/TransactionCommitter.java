@@ -129,7 +129,11 @@ public final class TransactionCommitter {
 
     private void applyCommit(OpenTransaction transaction, CommitTransaction commit) {
         List<TabletManifest> manifests = commit.listManifests();
-        views.recordCommit(transaction.id(), manifests, commit.viewDeltas());
+        OpenTransaction.TwoPhase twoPhase = transaction.twoPhase();
+        views.recordCommit(
+                transaction.id(),
+                manifests,
+                twoPhase == null ? commit.viewDeltas() : twoPhase.findViewDeltas(store.getLogTimeMillis()));
         bindingRecords.publishCommit(transaction.id(), manifests);
         commitListeners.forEach(listener -> listener.accept(transaction, manifests));
         // Precedes the label, which would otherwise report its own rows as removed.

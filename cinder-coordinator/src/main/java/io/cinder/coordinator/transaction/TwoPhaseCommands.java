@@ -256,7 +256,9 @@ public final class TwoPhaseCommands {
     }
 
     private TransactionStatus finishWrite(FinishWrite command) {
-        CommitTransaction commit = command.commit().withAcknowledgements(List.of());
+        CommitTransaction commit = command.commit()
+                .withAcknowledgements(List.of())
+                .withViewDeltas(command.commit().viewDeltas());
         return changeUnprepared(commit.transactionId(), (transaction, twoPhase) -> {
             if (command.writer().equals(twoPhase.state().writer())) {
                 var payloadHashes = new ArrayList<>(twoPhase.state().payloadHashes());
@@ -291,7 +293,9 @@ public final class TwoPhaseCommands {
                     && quorumCheck.hasQuorum(commit.withAcknowledgements(command.acknowledgements()))) {
                 transactions.setTwoPhaseState(
                         transaction,
-                        recordAddressing(twoPhase.state().toPrepared(), command.addressing()),
+                        recordAddressing(
+                                twoPhase.state().toPrepared(twoPhase.findViewDeltas(transactions.getLogTimeMillis())),
+                                command.addressing()),
                         command.timeout().equals(PrepareTransaction.NO_TIMEOUT)
                                 ? Objects.requireNonNullElse(twoPhase.state().preparedTimeout(), command.timeout())
                                 : command.timeout());

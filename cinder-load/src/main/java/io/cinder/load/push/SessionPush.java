@@ -45,7 +45,7 @@ final class SessionPush extends Push {
             hashInput();
         } else if (adoptTransaction(transaction)) {
             parseInput(
-                    /* updatesViews= */ false,
+                    /* updatesViews= */ true,
                     session.getInsertCount(),
                     (segments, isLast) -> holdOrWrite(transaction, segments, isLast));
         }

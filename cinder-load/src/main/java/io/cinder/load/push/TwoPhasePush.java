@@ -130,7 +130,9 @@ final class TwoPhasePush extends Push {
     }
 
     private void parseRows(TwoPhaseTransactions.Write startedWrite) {
-        parseInput(/* updatesViews= */ false, startedWrite.getEarlierState().writeCount(), this::writeSegments);
+        int writeIndex = startedWrite.getEarlierState().writeCount();
+        // The deltas of a later write would not cover the earlier ones.
+        parseInput(/* updatesViews= */ writeIndex == 0, writeIndex, this::writeSegments);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.cinder.protocol.twophase;
 import io.cinder.core.id.Fingerprint;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.TableWrite;
+import io.cinder.protocol.transaction.ViewDeltas;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,10 @@ public record TwoPhaseState(
         return new TwoPhaseState(extended, writeCount, writer, prepared, payloadHashes, addressing, preparedTimeout);
     }
 
-    public TwoPhaseState toPrepared() {
-        return new TwoPhaseState(commit, writeCount, null, true, payloadHashes, addressing, preparedTimeout);
+    /// @param viewDeltas replaces those of the commit
+    public TwoPhaseState toPrepared(@Nullable ViewDeltas viewDeltas) {
+        return new TwoPhaseState(
+                commit.withViewDeltas(viewDeltas), writeCount, null, true, payloadHashes, addressing, preparedTimeout);
     }
 
     public TwoPhaseState withAddressing(@Nullable Addressing newAddressing) {

@@ -52,6 +52,8 @@ final class ViewFallback {
                 .labelNames("outcome")
                 .withoutExemplars()
                 .register(registry);
+        // An alert needs a sample from before the first refusal.
+        decisionCount.initLabelValues("refused");
     }
 
     /// Blocks briefly and returns true if the query should take another snapshot, in which its views may have

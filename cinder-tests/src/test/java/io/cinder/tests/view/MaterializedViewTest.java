@@ -1,6 +1,7 @@
 package io.cinder.tests.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
@@ -11,6 +12,10 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +56,26 @@ class MaterializedViewTest {
         assertThat(database.explainQuery(
                         "SELECT sku, AVG(amount) FROM sales WHERE store = 1 AND day = '2027-01-01' GROUP BY sku"))
                 .containsPattern("sales/store_products\\S* tablets=1\\b");
+    }
+
+    @Test
+    void commitsDeltasOfSuccessfulStatementsWithSqlTransaction() throws SQLException {
+        database.executeSql(CREATE_VIEW);
+        String url = "jdbc:mysql://127.0.0.1:%d/%s"
+                .formatted(cluster.getNodes().getFirst().getMysqlPort(), database.name());
+        try (Connection connection = DriverManager.getConnection(
+                        url, "root", cluster.getLocalCluster().getClientConfig().password());
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN");
+            statement.execute("INSERT INTO sales VALUES (1, '2027-01-01', 1, 'a', 1), (2, '2027-01-02', 2, 'a', 2)");
+            assertThatThrownBy(() -> statement.execute(
+                            "INSERT INTO sales VALUES (3, '2027-01-01', 1, 'a', 8), (4, NULL, 1, 'a', 8)"))
+                    .isInstanceOf(SQLException.class);
+            statement.execute("INSERT INTO sales VALUES (5, '2027-01-01', 1, 'a', 4)");
+            statement.execute("COMMIT");
+        }
+
+        assertThat(database.queryView("store_products", TOTALS)).containsExactly("1|2|5.00", "2|1|2.00");
     }
 
     @Test
