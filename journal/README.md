@@ -84,6 +84,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Toward one pass from the socket to the columns](row-path-one-pass.md)
 - [The row path](row-path.md)
 - [A slow receiving node refuses pushes](slow-receivers.md)
+- [Work leaves slow nodes; the median of a push; a leader's first term](slow-nodes.md)
 - [The CPU time of a 64 KB push](small-pushes.md)
 - [Cutting input at record boundaries](splitting-input.md)
 - [A transaction is a list of table writes](table-writes.md)

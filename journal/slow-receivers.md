@@ -28,3 +28,5 @@ if they wait for `100 Continue`.
 The rule rarely applied. Clients saw at most nine closed connections in a phase, and three slow nodes still received many of the slowest
 pushes. No run without the rule was made, so no gain is shown. The likely reason is that their best push of four was not
 three times slower than the median, because their stolen time comes in bursts.
+
+The refusal and its test were removed in ca79b2b8, for [one signal that all choosers share](slow-nodes.md).
