@@ -144,6 +144,9 @@ final class InputOptionsParser {
                         || (options.format().isReadAsJson() && options.changes().debezium() == null),
                 "Option child_tables requires format=json or avro, and no envelope");
         checkOption(
+                options.childTables().isEmpty() || !options.changes().isPartial(),
+                "A partial update cannot have the option child_tables; update each table in a load of its own");
+        checkOption(
                 !options.format().isContainer() || options.encoding().equals(UTF_8),
                 "Option encoding does not apply to format=parquet or avro");
     }

@@ -156,6 +156,7 @@ class NestedEncoderTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             format        | csv                                | requires format=json
+            partial-columns | true                             | partial update cannot have the option child_tables
             parent-keys   |                                    | requires parent_keys
             parent-keys   | id, sku                            | not a column of the parent table
             parent-keys   | id, shop=store                     | 'shop', which is not a column of a child table
