@@ -132,6 +132,10 @@ A task stops sending a run to its third replica after a grace period. That repli
 in the job's last step, one run after another. Now the task sends it a hint, and it continues from a holder at the same offset, up to four runs at a
 time, while other splits still run. The leader does not learn of these copies, so a split is still repeated if its first holders all restart.
 
+On four local nodes, of which one had a fifth of a processor, that node copied 184 MB of a load of 2.2 GB during the splits, and nothing after them. **That shows no gain in time:** the
+control had no tail either, because the other replicas were a majority. It committed after 24 s, and the run with copies after 29. Two pairs on an idle machine took 29 to 30 s either way.
+With two slow nodes, the last node missed no run.
+
 The target is now 15 minutes, so the pacer's floor fell from 0.5 to 0.15 processors. On 240 machines, the threads that it paces took 37 CPU-seconds on each
 node, which at that floor is 250 s. Three nodes with 2 vCPUs each took 12 pushes of 10 MB and 150 queries a second, on a table that did not grow. Each row is one run
 of 12 s, and the cells are p50 / p99 in ms, before and then during a load.

@@ -83,7 +83,7 @@ the same time, on 6 vCPUs each, twice. The host was noisy.
 | Coordinators: C2 | 0.8, 1.1 | **3.6, 3.5** |
 | All | 16.4, 22.3 | 18.6, 25.8 |
 
-So the loss was the coordinators' deep inlining after all. Their code for a commit reaches C2's threshold after a few thousand pushes, which is just
+So most of the loss in these runs came from the coordinators' deep inlining. Their code for a commit reaches C2's threshold after a few thousand pushes, which is just
 when the measurement starts. The row path is only a seventh of such a run. Two fifths are protocol code, system calls and wakeups, with a flat profile.
 
 **Coordinators.** Five members of one group got different limits, and applied the same commits, of which 3,000 a second were offered for a minute. One of the first
@@ -121,6 +121,17 @@ With the kept flags, the compiled row path is as fast as before in three simulta
 
 The warm-up of the row path takes 13 to 22 CPU-seconds on Ice Lake, half of them in C2. On a node that is saturated from its start, it can still reach its
 timeout of 30 s, and C2 then keeps its priority. Attaching a profiler raised the CPU time of a short run from 25 to 42 s, so the tables above use the threads' counters.
+
+**The loss remains.** With all kept flags, `cinder compare` gave these MB per CPU-second, with both releases at the same time on 8 vCPUs each:
+
+| Batches | 0.3.0 | Now | Ratio | Ratio before |
+|---|---|---|---|--:|
+| CSV, 1 MB | 40, 58, 61 | 36, 51, 49 | 0.80 to 0.90 | 0.81 |
+| JSON, 10 MB | 132, 145, 147 | 123, 137, 141 | 0.93 to 0.96 | 0.91 |
+| CSV, 10 MB | 95, 108 | 104, 92 | 0.85, 1.09 | |
+
+In two further pairs for 1 MB, the coordinators' C2 equalled that of 0.3.0. The remaining 1.1 and 3.3 s were the coordinators' loops (+0.9 s), the nodes' loops and log (+0.2, +1.1),
+their compilers (+0.5, +0.8) and merges (+0.2, +0.6), less the row path (-0.8, -0.5). We did not find out which of the leader's changes costs more at a low rate.
 
 **What stands in the way** of 12 times ClickHouse, or 6 ms for a push of 1 MB with all merges: the row path and the merge alone take 4 to 5.5 ms, and
 the protocol 8 to 11.

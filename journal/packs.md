@@ -63,7 +63,8 @@ By estimate it would only equal the merged layout.
 **Wrong guess:** that the claims of ordinary merges would also divide a pass among the replicas. On 24 nodes they merged each row 1.26
 to 1.35 times. Now the replica that starts a pass keeps it. That gives 1.00 on four and eight nodes, but still 1.09 to 1.33 on 24, where the passes
 also last 20 s longer. A log of all merges and copies later showed why. With 24 nodes on one disk, the copy of a result took over 15 s, and so outlasted the
-claim's limit of 20 s. The replica then merged the rows that it was copying, and its peers copied that result too. A pass now waits while its replica copies a merge.
+claim's limit of 20 s. The replica then merged the rows that it was copying, and its peers copied that result too. A pass now waits while its replica copies a merge. One run of 15 GB
+in pushes of 10 MB on 24 nodes then gave 1.00.
 
 ## Against 0.3.0
 
@@ -136,4 +137,4 @@ engines ran beside it, so both releases then ran at the same time, each on 8 vCP
 | | With the coordinators' JVM flags of 0.3.0 | 36 | 90 |
 
 So the loss is real, and the coordinators' deeper inlining does not explain it for CSV. Equal builds differed by up to 40% between the two runs. [A later profile](jvm-settings.md#short-runs-and-cold-nodes-in-040)
-showed that this noise had misled us: the inlining was the cause.
+showed that this noise had misled us: the inlining was one of the causes.
