@@ -70,6 +70,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Kafka quotas, paused brokers and many brokers](kafka-field-faults.md)
 - [Kafka offsets and task assignment](kafka-offsets.md)
 - [A topic of 1,000 partitions](kafka-partitions.md)
+- [Why Kafka records were visible late, and what idle jobs cost](kafka-visibility.md)
+- [Reading Avro through the JSON reader](avro.md)
 - [The labels of `cinder load`](load-command-labels.md)
 - [One exact rule for `cinder load`](load-command-rule.md)
 - [Memory of the load pipeline](load-memory.md)
