@@ -188,8 +188,8 @@ class NestedTypesTest {
 
         assertThat(
                         cluster.queryRows(
-                                "SELECT SUM(json_length(doc, 'a')), MAX(get_json_int(CAST(doc AS STRING), '$.a[last]')) FROM r, UNNEST(doc -> 'a') WHERE id = 5"))
-                .containsExactly("10000000000|1");
+                                "SELECT SUM(json_length(doc, 'a')), MIN(LENGTH(doc)), MAX(get_json_int(CAST(doc AS STRING), '$.a[last]')) FROM r, UNNEST(doc -> 'a') WHERE id = 5"))
+                .containsExactly("10000000000|200007|1");
     }
 
     @Test

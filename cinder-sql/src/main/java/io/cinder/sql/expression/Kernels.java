@@ -40,7 +40,9 @@ final class Kernels {
         var rowKernel = new RowKernel(call, meter, work);
         LongBinaryOperator operator = LongOperators.findOperator(call);
         if (operator == null) {
-            return rowKernel;
+            return call.arguments().stream().anyMatch(Kernels::isPartOfNestedValue)
+                    ? new RepeatedRowEvaluator(rowKernel)
+                    : rowKernel;
         }
         return arguments -> {
             try {
@@ -50,6 +52,11 @@ final class Kernels {
                 return rowKernel.evaluateBatch(arguments);
             }
         };
+    }
+
+    private static boolean isPartOfNestedValue(Expression argument) {
+        return argument instanceof Expression.Call call
+                && call.arguments().stream().anyMatch(operand -> operand.type().isNested());
     }
 
     private static ColumnVector findNulls(ColumnBatch arguments) {
