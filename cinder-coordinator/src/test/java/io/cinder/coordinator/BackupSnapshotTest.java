@@ -79,8 +79,8 @@ class BackupSnapshotTest {
                 .isEqualTo(new CommitTransaction.Committed(readJob().snapshotIndex()));
         assertThat(readLabels()).hasSize(1);
         assertThat(readJob().progress().taskCount())
-                .as("a tablet, the labels and the manifest")
-                .isEqualTo(3);
+                .as("a tablet, the labels, a page and the manifest")
+                .isEqualTo(4);
     }
 
     @Test

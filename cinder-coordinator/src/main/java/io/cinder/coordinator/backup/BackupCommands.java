@@ -38,6 +38,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import com.google.common.primitives.Longs;
+import io.cinder.protocol.backup.TabletPlan;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -57,6 +61,9 @@ public record BackupCommands(
         BackupJobs jobs) {
     /// A restore logs the manifest, which then has about 7 MB.
     private static final int MAX_TABLET_COUNT = 100_000;
+
+    /// All that a cluster can have with three replicas. The submission copies and stores their versions at once.
+    private static final int MAX_PAGED_TABLET_COUNT = 700_000;
 
     @TypeId(881)
     record FinishBackup(long jobId) implements Command<Empty> {}
@@ -96,19 +103,7 @@ public record BackupCommands(
                     ErrorCode.ALREADY_EXISTS,
                     "A running job already uses snapshot '%s'".formatted(spec.snapshotName()));
         }
-        long tabletCount = command.tableIds().stream()
-                .flatMap(tableId -> catalog.getTable(tableId).copyPartitions().stream())
-                .flatMap(PartitionState::streamWithBucketSets)
-                .mapToLong(partition -> partition.getTablets().stream()
-                        .filter(BackupCommands::hasOwnRows)
-                        .count())
-                .sum();
-        if (tabletCount > MAX_TABLET_COUNT) {
-            throw new CinderException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "The tables have tabletCount=%d with rows, but the limit of a backup is %d"
-                            .formatted(tabletCount, MAX_TABLET_COUNT));
-        }
+        checkTabletCount(command.tableIds());
         long jobId = jobs.allocateJobId();
         putJob(jobId, command, repository, _ -> List.of());
         // The labels and the removals are read later by log index, which includes the entry's remaining commands.
@@ -160,7 +155,7 @@ public record BackupCommands(
                 partitions.stream()
                         // A partition that only uncommitted loads have claimed would never be dropped from a copy.
                         .filter(partition -> partition.hasCommits() || partition.getLastClaimantId() == 0)
-                        .map(BackupCommands::describePartition)
+                        .map(this::describePartition)
                         .toList(),
                 routineLoads.exportJobs(table.getId()),
                 /* backupName= */ null,
@@ -170,20 +165,62 @@ public record BackupCommands(
     }
 
     /// The tablets of bucket sets follow the load tablets, so a restore makes them load tablets of further stripes.
-    private static SnapshotManifest.Partition describePartition(PartitionState partition) {
-        List<TabletState> all =
-                partition.getSplits().isRunning() ? partition.getWriteStripe(0) : partition.listAllTablets();
-        List<SnapshotManifest.Tablet> described = new ArrayList<>();
-        for (int index = 0; index < all.size(); index++) {
-            TabletState tablet = all.get(index);
-            if (hasOwnRows(tablet)) {
-                described.add(new SnapshotManifest.Tablet(
-                        tablet.getId(), index, tablet.getVersion(), null, tablet.getRewrittenVersion()));
-            }
-        }
+    private SnapshotManifest.Partition describePartition(PartitionState partition) {
+        List<List<TabletState>> groups = partition.getSplits().isRunning()
+                ? List.of(partition.getWriteStripe(0))
+                : partition.streamWithBucketSets().map(PartitionState::getTablets).toList();
+        LongStream.Builder idRuns = LongStream.builder();
+        groups.forEach(group -> addIdRuns(group, idRuns));
+        var plan = new TabletPlan(
+                idRuns.build().toArray(),
+                Longs.concat(groups.stream().map(BackupCommands::copyVersions).toArray(long[][]::new)),
+                partition.getBucketSets().isEmpty()
+                        ? new long[0]
+                        : partition.getTablets().stream().mapToLong(TabletState::getRewrittenVersion).toArray());
         int bucketCount = partition.getBucketCount();
-        return new SnapshotManifest.Partition(
-                partition.getKey(), Math.ceilDiv(all.size(), bucketCount) * bucketCount, described, bucketCount);
+        var described = new SnapshotManifest.Partition(
+                partition.getKey(), Math.ceilDiv(plan.versions().length, bucketCount) * bucketCount, List.of(), bucketCount, plan, null);
+        return isPaged() ? described : described.withTablets(plan.listTablets(), null);
+    }
+
+    /// @param group has ascending IDs, so this visits few of its tablets
+    private static void addIdRuns(List<TabletState> group, LongStream.Builder idRuns) {
+        for (int start = 0, end; start < group.size(); start = end) {
+            long firstId = group.get(start).getId().value();
+            end = start + 1;
+            for (int step = Integer.highestOneBit(group.size() - start); step > 0; step /= 2) {
+                int last = end + step - 1;
+                end += last < group.size() && group.get(last).getId().value() - firstId == last - start ? step : 0;
+            }
+            idRuns.add(firstId).add(end - start);
+        }
+    }
+
+    /// @param group consecutive tablets of one partition
+    private static long[] copyVersions(List<TabletState> group) {
+        TabletState first = group.getFirst();
+        return Arrays.copyOfRange(first.getPartition().copyTabletVersions(), first.getIndex(), first.getIndex() + group.size());
+    }
+
+    private boolean isPaged() {
+        return Feature.PAGED_BACKUPS.isEnabled(store.getFeatureLevel());
+    }
+
+    private void checkTabletCount(List<TableId> tableIds) {
+        long tabletCount = tableIds.stream()
+                .flatMap(tableId -> catalog.getTable(tableId).copyPartitions().stream())
+                .flatMap(PartitionState::streamWithBucketSets)
+                .mapToLong(partition -> isPaged()
+                        ? partition.getTablets().size()
+                        : partition.getTablets().stream().filter(BackupCommands::hasOwnRows).count())
+                .sum();
+        int maxCount = isPaged() ? MAX_PAGED_TABLET_COUNT : MAX_TABLET_COUNT;
+        if (tabletCount > maxCount) {
+            throw new CinderException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The tables have tabletCount=%d%s, but the limit of a backup is %d"
+                            .formatted(tabletCount, isPaged() ? "" : " with rows", maxCount));
+        }
     }
 
     private static boolean hasOwnRows(TabletState tablet) {
@@ -216,14 +253,20 @@ public record BackupCommands(
                     int index = Collections.binarySearch(
                             Lists.transform(table.partitions(), SnapshotManifest.Partition::key), partition.getKey());
                     return index >= 0
-                            && table.partitions().get(index).tablets().stream()
-                                    .limit(1)
-                                    .flatMap(tablet -> tablets.findTablet(tablet.id()).stream())
+                            && findTabletId(table.partitions().get(index)).stream().flatMap(id -> tablets.findTablet(id).stream())
                                     .anyMatch(tablet -> tablet.getPartition()
                                             .getOwner()
                                             .getId()
                                             .equals(partition.getId()));
                 })
                 .map(PartitionState::getKey);
+    }
+
+    /// Returns nothing for a partition without versions.
+    private static Optional<TabletId> findTabletId(SnapshotManifest.Partition partition) {
+        TabletPlan plan = partition.plan();
+        return plan == null
+                ? partition.tablets().stream().map(SnapshotManifest.Tablet::id).findFirst()
+                : Optional.of(plan.getFirstTabletId()).filter(_ -> Arrays.stream(plan.versions()).anyMatch(version -> version > 0));
     }
 }

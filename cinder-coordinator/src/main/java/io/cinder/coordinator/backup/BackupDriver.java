@@ -16,6 +16,10 @@ import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.rpc.Empty;
 import java.util.HashMap;
 import java.util.List;
+import java.util.IdentityHashMap;
+import com.google.common.collect.Streams;
+import com.google.common.collect.Iterables;
+import io.cinder.protocol.backup.TabletPlan;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +29,7 @@ final class BackupDriver extends CopyDriver {
     private final TabletDirectory tablets;
     private final SnapshotManifest plan;
     private final RowRemovals removals;
+    private int readResultCount;
 
     BackupDriver(SchedulerContext context, BackupCommands state, BackupJob job) {
         super(context, state.jobs(), job);
@@ -47,26 +52,45 @@ final class BackupDriver extends CopyDriver {
 
     @Override
     Optional<Assignment> assignTask(int taskIndex) {
-        int tabletCount = job.getTabletTasks().size();
-        if (taskIndex < tabletCount) {
+        int pageIndex = taskIndex - getFirstPageTaskIndex();
+        if (taskIndex < job.getTabletTaskCount()) {
             return assignTablet(taskIndex);
         }
-        Optional<NodeRecord> node = chooseNode(taskIndex);
-        return taskIndex == tabletCount
-                ? node.map(worker -> new Assignment(worker, new BackupTask.BackUpLabels(job.getId())))
-                : node.filter(_ -> isManifestDue()).map(worker -> new Assignment(worker, createManifestTask()));
+        if (pageIndex < 0) {
+            return chooseNode(taskIndex).map(node -> new Assignment(node, new BackupTask.BackUpLabels(job.getId())));
+        }
+        if (pageIndex < job.getPagedPartitions().size()) {
+            BackupJob.PartitionTasks tasks = job.getPagedPartitions().get(pageIndex);
+            return job.findIncompleteTask(tasks.startIndex()) < tasks.endIndex() || !takePageTurn()
+                    ? Optional.empty()
+                    : chooseNode(taskIndex).map(node -> new Assignment(node, new BackupTask.WritePage(readTablets(tasks))));
+        }
+        return isManifestDue() ? chooseNode(taskIndex).map(node -> new Assignment(node, createManifestTask())) : Optional.empty();
     }
 
     @Override
     protected List<NodeRecord> listCandidates(int taskIndex) {
-        return taskIndex >= job.getTabletTasks().size()
-                ? super.listCandidates(taskIndex)
-                : tablets
-                        .findTablet(job.getTabletTasks().get(taskIndex).tablet().id())
-                        .stream()
-                        .flatMap(tablet -> tablet.getPlacement().getCurrentNodeIds().stream())
-                        .map(context.nodes()::getNode)
-                        .toList();
+        if (taskIndex >= job.getTabletTaskCount()) {
+            return super.listCandidates(taskIndex);
+        }
+        return tablets.findTablet(job.getTabletTask(taskIndex).tablet().id()).stream()
+                .flatMap(tablet -> tablet.getPlacement().getCurrentNodeIds().stream())
+                .map(context.nodes()::getNode)
+                .toList();
+    }
+
+    private int getFirstPageTaskIndex() {
+        return job.getTabletTaskCount() + 1;
+    }
+
+    /// Each page reads the results of its tablets from the store, so only a few thousand may in one task of the event
+    /// loop. Each finished page starts further ones.
+    private boolean takePageTurn() {
+        if (readResultCount == 0) {
+            readResultCount = 1;
+            context.scheduler().execute(() -> readResultCount = 0);
+        }
+        return readResultCount < TabletDirectory.MAX_TABLETS_PER_TASK;
     }
 
     private boolean isManifestDue() {
@@ -89,23 +113,23 @@ final class BackupDriver extends CopyDriver {
     }
 
     private Optional<Assignment> assignTablet(int taskIndex) {
-        BackupJob.TabletTask source = job.getTabletTasks().get(taskIndex);
+        BackupJob.TabletTask source = job.getTabletTask(taskIndex);
         Optional<TabletState> tablet = tablets.findTablet(source.tablet().id());
         if (tablet.isEmpty()) {
             abortJob("A dropped partition of table '%s' was erased during the backup"
-                    .formatted(source.table().definition().name()));
+                    .formatted(source.owner().table().definition().name()));
             return Optional.empty();
         }
         var task = new BackupTask.BackUpTablet(
                 plan.position(),
-                source.table().definition().schema(),
+                source.owner().table().definition().schema(),
                 source.tablet().id(),
                 source.tablet().version(),
                 RowRemoval.selectForTablet(
-                        removals.getRemovalsAt(source.tableId(), plan.position().logIndex()),
+                        removals.getRemovalsAt(source.owner().tableId(), plan.position().logIndex()),
                         source.tablet().id()),
                 source.tablet().rewrittenVersion(),
-                source.table().definition().schema().isKeyTable()
+                source.owner().table().definition().schema().isKeyTable()
                         ? tablet.get().getBucketAt(plan.position().logIndex())
                         : null,
                 tablet.get().getRemoteRanges(),
@@ -113,16 +137,38 @@ final class BackupDriver extends CopyDriver {
         return chooseNode(taskIndex).map(node -> new Assignment(node, task));
     }
 
+    /// Returns the tablets of `tasks`, which all have a result, with their paths.
+    private List<SnapshotManifest.Tablet> readTablets(BackupJob.PartitionTasks tasks) {
+        readResultCount += tasks.endIndex() - tasks.startIndex();
+        return Streams.mapWithIndex(
+                        job.getTablets(tasks).stream(),
+                        (tablet, offset) -> tablet.withIndexPath(Iterables.getFirst(readPaths(tasks.startIndex() + (int) offset), null)))
+                .toList();
+    }
+
+    private List<String> readPaths(int taskIndex) {
+        return jobs.getResult(job, taskIndex).paths();
+    }
+
     private BackupTask createManifestTask() {
-        Map<TabletId, String> indexPaths = new HashMap<>();
-        List<BackupJob.TabletTask> tabletTasks = job.getTabletTasks();
-        for (int index = 0; index < tabletTasks.size(); index++) {
-            for (String path : job.getResultPaths(index)) {
-                indexPaths.put(tabletTasks.get(index).tablet().id(), path);
-            }
+        Map<SnapshotManifest.Partition, SnapshotManifest.Partition> written = new IdentityHashMap<>();
+        int pageTaskIndex = getFirstPageTaskIndex();
+        for (BackupJob.PartitionTasks tasks : job.getPartitions()) {
+            SnapshotManifest.Partition partition = tasks.partition();
+            TabletPlan tabletPlan = partition.plan();
+            written.put(
+                    partition,
+                    tabletPlan == null
+                            ? partition.withTablets(readTablets(tasks), null)
+                            : partition.withTablets(
+                                    List.of(), new SnapshotManifest.Page(readPaths(pageTaskIndex++).getFirst(), tabletPlan.selectIndexes())));
         }
+        List<SnapshotManifest.Table> tables = plan.tables().stream()
+                .map(table -> table.withPartitions(table.partitions().stream()
+                        .map(partition -> written.getOrDefault(partition, partition.withTablets(List.of(), null)))
+                        .toList()))
+                .toList();
         return new BackupTask.WriteManifest(
-                job.getDefinition().spec().snapshotName(),
-                plan.withPaths(indexPaths, job.getResultPaths(tabletTasks.size())));
+                job.getDefinition().spec().snapshotName(), plan.withPaths(tables, readPaths(job.getTabletTaskCount())));
     }
 }

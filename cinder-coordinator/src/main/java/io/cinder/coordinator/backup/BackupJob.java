@@ -1,28 +1,35 @@
 package io.cinder.coordinator.backup;
 
-import static java.util.Objects.requireNonNull;
-
-import io.cinder.coordinator.machine.EntryStamp;
-import io.cinder.core.id.TableId;
-import io.cinder.protocol.backup.BackupJobSpec;
-import io.cinder.protocol.backup.BackupJobStatus;
 import io.cinder.protocol.backup.BackupJobStatus.Kind;
 import io.cinder.protocol.backup.BackupJobStatus.State;
-import io.cinder.protocol.backup.Repository;
-import io.cinder.protocol.backup.SnapshotManifest;
-import io.cinder.protocol.ddl.LabelChoice;
 import io.cinder.protocol.fileload.FileTaskResult.FilesCopied;
 import java.util.ArrayList;
-import java.util.HashMap;
+import io.cinder.protocol.backup.BackupJobSpec;
+import io.cinder.protocol.backup.BackupJobStatus;
+import java.util.BitSet;
+import java.util.Collection;
+import io.cinder.coordinator.machine.EntryStamp;
+import io.cinder.protocol.ddl.LabelChoice;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
+import io.cinder.protocol.backup.Repository;
+import io.cinder.protocol.backup.SnapshotManifest;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
+import java.util.TreeMap;
+import static java.util.Objects.requireNonNull;
 
 /// The replicated state of a running backup or restore. Confined to the event loop.
 ///
-/// Its tasks are numbered: first one per tablet, then those of the labels, and in a backup one for the manifest.
+/// Its tasks are numbered: first one per tablet, then those of the labels, and in a backup one for each page and one
+/// for the manifest. It holds a bit for each task, and only the store has their results.
 public final class BackupJob {
+    /// Tasks start in the order of their indexes, and only those that wait for a node lag behind.
+    private static final int MAX_LISTED_PARTITION_COUNT = 32;
+
     /// @param manifest in a backup, it has no paths yet
     /// @param tableIds for each table of `manifest`, the table of this cluster
     /// @param removalCounts in a backup, those of the tables at the snapshot
@@ -38,22 +45,41 @@ public final class BackupJob {
             Map<TableId, Long> removalCounts,
             @Nullable LabelChoice labels) {}
 
-    record TabletTask(
-            TableId tableId, SnapshotManifest.Table table, long partitionKey, SnapshotManifest.Tablet tablet) {}
+    /// The tablet tasks of one partition, from `startIndex` to the exclusive `endIndex`.
+    record PartitionTasks(
+            TableId tableId, SnapshotManifest.Table table, SnapshotManifest.Partition partition, int startIndex, int endIndex) {}
+
+    /// @param tablet has only its index if the partition has a page
+    record TabletTask(PartitionTasks owner, SnapshotManifest.Tablet tablet) {}
 
     private final Definition definition;
-    private final List<TabletTask> tabletTasks = new ArrayList<>();
-    private final Map<Integer, FilesCopied> results = new HashMap<>();
+
+    /// By start index, without the partitions that have no tasks.
+    private final NavigableMap<Integer, PartitionTasks> partitions = new TreeMap<>();
+
+    private final List<PartitionTasks> pagedPartitions = new ArrayList<>();
+    private final LinkedHashMap<Integer, List<SnapshotManifest.Tablet>> tabletsByStartIndex = new LinkedHashMap<>();
+    private final BitSet completedTasks = new BitSet();
+    private int completedCount;
+    private int tabletTaskCount;
+    private long rowCount;
+    private long sizeBytes;
+    private long copiedBytes;
 
     BackupJob(Definition definition) {
         this.definition = definition;
         for (int index = 0; index < definition.tableIds().size(); index++) {
-            TableId tableId = definition.tableIds().get(index);
             SnapshotManifest.Table table = definition.manifest().tables().get(index);
             for (SnapshotManifest.Partition partition : table.partitions()) {
-                partition.tablets().stream()
-                        .filter(tablet -> !isRestore() || tablet.indexPath() != null)
-                        .forEach(tablet -> tabletTasks.add(new TabletTask(tableId, table, partition.key(), tablet)));
+                var tasks = new PartitionTasks(
+                        definition.tableIds().get(index), table, partition, tabletTaskCount, tabletTaskCount + countTablets(partition));
+                if (tasks.endIndex() > tabletTaskCount) {
+                    partitions.put(tabletTaskCount, tasks);
+                    tabletTaskCount = tasks.endIndex();
+                    if (partition.plan() != null) {
+                        pagedPartitions.add(tasks);
+                    }
+                }
             }
         }
     }
@@ -70,38 +96,62 @@ public final class BackupJob {
         return definition.kind() == Kind.RESTORE;
     }
 
-    List<TabletTask> getTabletTasks() {
-        return tabletTasks;
+    int getTabletTaskCount() {
+        return tabletTaskCount;
+    }
+
+    TabletTask getTabletTask(int taskIndex) {
+        PartitionTasks owner = requireNonNull(partitions.floorEntry(taskIndex)).getValue();
+        return new TabletTask(owner, getTablets(owner).get(taskIndex - owner.startIndex()));
+    }
+
+    Collection<PartitionTasks> getPartitions() {
+        return partitions.values();
+    }
+
+    /// Returns those for which a backup writes a page, in the order of those tasks.
+    List<PartitionTasks> getPagedPartitions() {
+        return pagedPartitions;
+    }
+
+    /// Returns one tablet for each of the tasks.
+    List<SnapshotManifest.Tablet> getTablets(PartitionTasks tasks) {
+        List<SnapshotManifest.Tablet> tablets = tabletsByStartIndex.get(tasks.startIndex());
+        tablets = tablets != null ? tablets : listTablets(tasks.partition());
+        tabletsByStartIndex.putLast(tasks.startIndex(), tablets);
+        if (tabletsByStartIndex.size() > MAX_LISTED_PARTITION_COUNT) {
+            tabletsByStartIndex.pollFirstEntry();
+        }
+        return tablets;
     }
 
     int getTaskCount() {
-        return tabletTasks.size()
-                + (isRestore() ? definition.manifest().labelPaths().size() : 2);
+        return tabletTaskCount + (isRestore() ? definition.manifest().labelPaths().size() : pagedPartitions.size() + 2);
     }
 
     int getRemainingTaskCount() {
-        return getTaskCount() - results.size();
+        return getTaskCount() - completedCount;
     }
 
     boolean hasResult(int taskIndex) {
-        return results.containsKey(taskIndex);
+        return completedTasks.get(taskIndex);
     }
 
-    List<String> getResultPaths(int taskIndex) {
-        return requireNonNull(results.get(taskIndex)).paths();
+    /// Returns the first index from `startIndex` on without a result, which may be [#getTaskCount].
+    int findIncompleteTask(int startIndex) {
+        return completedTasks.nextClearBit(startIndex);
     }
 
-    void setResult(int taskIndex, FilesCopied result) {
-        results.put(taskIndex, result);
+    /// @param previous the task's earlier result, or `FilesCopied.NONE`
+    void setResult(int taskIndex, FilesCopied previous, FilesCopied result) {
+        completedCount += hasResult(taskIndex) ? 0 : 1;
+        completedTasks.set(taskIndex);
+        rowCount += result.rowCount() - previous.rowCount();
+        sizeBytes += result.sizeBytes() - previous.sizeBytes();
+        copiedBytes += result.copiedBytes() - previous.copiedBytes();
     }
 
     BackupJobStatus toStatus(State state, @Nullable Long endEpochMillis, String reason) {
-        var progress = new BackupJobStatus.Progress(
-                results.size(),
-                getTaskCount(),
-                sumResults(FilesCopied::rowCount),
-                sumResults(FilesCopied::sizeBytes),
-                sumResults(FilesCopied::copiedBytes));
         return new BackupJobStatus(
                 getId(),
                 definition.kind(),
@@ -111,13 +161,28 @@ public final class BackupJob {
                 definition.manifest().getTableNames(),
                 definition.manifest().position().logIndex(),
                 state,
-                progress,
+                new BackupJobStatus.Progress(completedCount, getTaskCount(), rowCount, sizeBytes, copiedBytes),
                 definition.submission().epochMillis(),
                 endEpochMillis,
                 reason);
     }
 
-    private long sumResults(ToLongFunction<FilesCopied> quantity) {
-        return results.values().stream().mapToLong(quantity).sum();
+    private int countTablets(SnapshotManifest.Partition partition) {
+        if (partition.plan() != null) {
+            return partition.plan().selectIndexes().cardinality();
+        }
+        return partition.page() != null ? partition.page().indexes().cardinality() : listTablets(partition).size();
+    }
+
+    private List<SnapshotManifest.Tablet> listTablets(SnapshotManifest.Partition partition) {
+        if (partition.plan() != null) {
+            return partition.plan().listTablets();
+        }
+        if (partition.page() != null) {
+            return partition.page().indexes().stream()
+                    .mapToObj(index -> new SnapshotManifest.Tablet(new TabletId(0), index, 0, null, 0))
+                    .toList();
+        }
+        return partition.tablets().stream().filter(tablet -> !isRestore() || tablet.indexPath() != null).toList();
     }
 }

@@ -50,7 +50,7 @@ import java.util.stream.Stream;
 
 /// The repositories, the running backups and restores, and the statuses of ended ones. Confined to the event loop.
 public final class BackupJobs {
-    /// Each job keeps its tablets on the heap, up to about 30 MB.
+    /// Each job keeps its tablets on the heap, up to about 10 MB, or 30 MB before `Feature.PAGED_BACKUPS`.
     private static final int MAX_RUNNING_JOB_COUNT = 8;
     /// Years of nightly backups.
     private static final int MAX_ENDED_JOB_COUNT = 2_000;
@@ -103,7 +103,7 @@ public final class BackupJobs {
         storedDefinitions.forEachValue(definition -> runningJobs.put(definition.id(), new BackupJob(definition)));
         storedResults.forEachValue(task -> findJob(task.jobId())
                 .ifPresentOrElse(
-                        job -> job.setResult(task.taskIndex(), task.result()),
+                        job -> job.setResult(task.taskIndex(), FilesCopied.NONE, task.result()),
                         () -> obsoleteEndIndexes.put(task.jobId(), task.taskIndex() + 1)));
         storedStatuses.forEachValue(status -> endedJobs.put(status.id(), status));
         handlers.addDdlCommand(CreateRepository.class, command -> createRepository(command.repository()));
@@ -253,9 +253,15 @@ public final class BackupJobs {
                 .toList());
     }
 
+    /// Requires that the task has one.
+    FilesCopied getResult(BackupJob job, int taskIndex) {
+        return storedResults.findValue(createTaskKey(job.getId(), taskIndex)).orElseThrow().result();
+    }
+
     private void recordResult(RecordBackupTask task) {
         findJob(task.jobId()).ifPresent(job -> {
-            job.setResult(task.taskIndex(), task.result());
+            job.setResult(
+                    task.taskIndex(), job.hasResult(task.taskIndex()) ? getResult(job, task.taskIndex()) : FilesCopied.NONE, task.result());
             storedResults.putValue(createTaskKey(task.jobId(), task.taskIndex()), task);
         });
     }

@@ -24,6 +24,9 @@ import java.util.stream.IntStream;
 abstract class CopyDriver extends JobDriver {
     /// Bounds the search for a task whose nodes have a free slot.
     private static final int MAX_SKIPPED_TASK_COUNT = 256;
+    /// This many tasks can wait for a node that is down or busy, while later ones start.
+    private static final int MAX_QUEUED_TASK_COUNT = 8_192;
+
     /// Unlike the other retryable codes, these do not end when all nodes are up and have space.
     private static final Set<ErrorCode> LASTING_CODES =
             EnumSet.of(ErrorCode.SOURCE_UNAVAILABLE, ErrorCode.CORRUPT_DATA);
@@ -35,8 +38,11 @@ abstract class CopyDriver extends JobDriver {
 
     final SchedulerContext context;
     final BackupJob job;
-    private final BackupJobs jobs;
+    final BackupJobs jobs;
     private final Deque<Integer> queuedTaskIndexes = new ArrayDeque<>();
+
+    /// The tasks from this index on have not been queued.
+    private int nextTaskIndex;
 
     CopyDriver(SchedulerContext context, BackupJobs jobs, BackupJob job) {
         super(
@@ -46,9 +52,7 @@ abstract class CopyDriver extends JobDriver {
         this.context = context;
         this.jobs = jobs;
         this.job = job;
-        IntStream.range(0, job.getTaskCount())
-                .filter(index -> !job.hasResult(index))
-                .forEach(queuedTaskIndexes::add);
+        
     }
 
     /// Returns the command that the job needs before any further task, or to end.
@@ -86,6 +90,11 @@ abstract class CopyDriver extends JobDriver {
 
     @Override
     protected boolean startQueuedTask() {
+        nextTaskIndex = job.findIncompleteTask(nextTaskIndex);
+        while (queuedTaskIndexes.size() < MAX_QUEUED_TASK_COUNT && nextTaskIndex < job.getTaskCount()) {
+            queuedTaskIndexes.add(nextTaskIndex);
+            nextTaskIndex = job.findIncompleteTask(nextTaskIndex + 1);
+        }
         for (int count = Math.min(queuedTaskIndexes.size(), MAX_SKIPPED_TASK_COUNT); count > 0; count--) {
             int taskIndex = queuedTaskIndexes.remove();
             Optional<Assignment> assignment = assignTask(taskIndex);

@@ -1,5 +1,7 @@
 package io.cinder.coordinator.backup;
 
+import org.jspecify.annotations.Nullable;
+
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletState;
@@ -39,7 +41,7 @@ final class RestoreDriver extends CopyDriver {
     }
 
     private Optional<BackupTask> createTask(int taskIndex) {
-        int labelFileIndex = taskIndex - job.getTabletTasks().size();
+        int labelFileIndex = taskIndex - job.getTabletTaskCount();
         if (labelFileIndex >= 0) {
             // A label refers to the partitions of its load.
             return !hasAllPartitions()
@@ -47,14 +49,15 @@ final class RestoreDriver extends CopyDriver {
                     : Optional.of(new BackupTask.RestoreLabelFile(
                             job.getId(), definition.manifest().labelPaths().get(labelFileIndex)));
         }
-        BackupJob.TabletTask source = job.getTabletTasks().get(taskIndex);
-        TableState table = context.catalog().getTable(source.tableId());
-        return table.findPartition(source.partitionKey())
-                .map(partition -> createTabletTask(partition, source.tablet()));
+        BackupJob.TabletTask source = job.getTabletTask(taskIndex);
+        SnapshotManifest.Partition sourcePartition = source.owner().partition();
+        return context.catalog().getTable(source.owner().tableId())
+                .findPartition(sourcePartition.key())
+                .map(partition -> createTabletTask(partition, source.tablet(), sourcePartition.page()));
     }
 
     /// The placement of a whole partition in each of its tasks would make their total size quadratic.
-    private BackupTask createTabletTask(PartitionState partition, SnapshotManifest.Tablet source) {
+    private BackupTask createTabletTask(PartitionState partition, SnapshotManifest.Tablet source, SnapshotManifest.@Nullable Page page) {
         TabletState tablet = partition.getTablets().get(source.index());
         boolean sendsOneTablet = Feature.BOUNDED_COMMANDS.isEnabled(
                 context.catalog().getCatalog().featureLevel());
@@ -69,7 +72,8 @@ final class RestoreDriver extends CopyDriver {
                                 partition.getBucketCount())
                         : partition.toDescriptor(),
                 sendsOneTablet ? source.withIndex(0) : source,
-                tablet.getVersion() > 0);
+                tablet.getVersion() > 0,
+                page == null ? null : new BackupTask.PageEntry(page.path(), source.index()));
     }
 
     private boolean hasAllPartitions() {

@@ -1,6 +1,6 @@
 package io.cinder.coordinator.scale;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.protocol.backup.BackupJobSpec;
 import io.cinder.protocol.backup.BackupJobStatus;
@@ -58,8 +58,24 @@ final class BackupPhases {
         cluster.waitUntil(5, () -> countReplicas() <= replicaCount);
     }
 
-    void assertBackupRefused() {
-        assertThatThrownBy(() -> cluster.call(createBackup())).hasMessageContaining("the limit of a backup");
+    /// Cancels the backup once it has run tasks under two leaders.
+    void startBackup(int expectedTabletCount) {
+        cluster.nodes.forEach(node -> node.setTaskRunner(SLOT_COUNT, TASK_DURATION, this::runTask));
+        cluster.call(createBackup());
+        cluster.advanceSeconds(1);
+        cluster.startTerm();
+        cluster.waitUntil(1, () -> readLastJob().progress().completedTaskCount() > 10_000);
+        assertThat(readLastJob().progress().taskCount()).isGreaterThan(expectedTabletCount);
+        cluster.call(new CancelBackupJob(readLastJob().id(), "The remaining tasks are alike"));
+    }
+
+    /// Runs a whole backup, and returns the number of tablets in its manifest.
+    int finishBackup() {
+        cluster.call(createBackup());
+        cluster.waitUntil(5, () -> readLastJob().state() == BackupJobStatus.State.FINISHED);
+        return manifest.tables().getFirst().partitions().stream()
+                .mapToInt(partition -> partition.page().indexes().cardinality())
+                .sum();
     }
 
     private SubmitBackup createBackup() {

@@ -1,5 +1,7 @@
 package io.cinder.coordinator.scale;
 
+import java.util.function.Consumer;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -52,16 +54,19 @@ public final class LeaderWorkScenario implements Callable<List<String>> {
     private static final int TOPIC_PARTITION_COUNT = 1_000;
 
     enum Size {
-        TEST(25, 15),
-        /// A backup of these days has almost the highest number of tablets.
-        BENCHMARK(100, 76);
+        TEST(25, 15, 10_000),
+        /// It also moves all tablets to an object store, and finishes their backup.
+        BENCHMARK(100, 76, TABLET_COUNT);
 
         /// How far the rebuild gets before the lost rack returns.
         final int rebuiltPercent;
 
         final int backupDayCount;
 
-        Size(int rebuiltPercent, int backupDayCount) {
+        final int remoteTabletCount;
+
+        Size(int rebuiltPercent, int backupDayCount, int remoteTabletCount) {
+            this.remoteTabletCount = remoteTabletCount;
             this.rebuiltPercent = rebuiltPercent;
             this.backupDayCount = backupDayCount;
         }
@@ -69,16 +74,19 @@ public final class LeaderWorkScenario implements Callable<List<String>> {
 
     private final TaskMeter meter = new TaskMeter();
     private final Size size;
+    private final Consumer<String> measureRestart;
     private final LargeCluster cluster;
     private final MetadataClient metadata;
     private final LargeTable sales;
     private final List<EmptyNode> rack;
 
     public LeaderWorkScenario() {
-        this(InMemoryStore::new, Size.TEST);
+        this(InMemoryStore::new, Size.TEST, _ -> {});
     }
 
-    LeaderWorkScenario(Function<Disk, KeyValueStore> storeFactory, Size size) {
+    /// @param measureRestart gets a name for the state, before and after the move to an object store
+    LeaderWorkScenario(Function<Disk, KeyValueStore> storeFactory, Size size, Consumer<String> measureRestart) {
+        this.measureRestart = measureRestart;
         this.size = size;
         cluster = new LargeCluster(meter, storeFactory);
         EmptyNode reader = cluster.nodes.getLast();
@@ -97,7 +105,16 @@ public final class LeaderWorkScenario implements Callable<List<String>> {
         meter.measurePhase(
                 "further days",
                 () -> IntStream.range(size.backupDayCount, DAY_COUNT).forEach(_ -> sales.addDay()));
-        meter.measurePhase("refused backup", backups::assertBackupRefused);
+        var tiering = new TieringPhases(cluster, sales);
+        measureRestart.accept("local");
+        meter.measurePhase("tiering", () -> tiering.moveTablets(size.remoteTabletCount));
+        measureRestart.accept("remote");
+        meter.measurePhase("backup of all days", () -> {
+            backups.startBackup(TABLET_COUNT);
+            if (size == Size.BENCHMARK) {
+                assertThat(backups.finishBackup()).isEqualTo(TABLET_COUNT);
+            }
+        });
         meter.measurePhase("new leader", this::startTerm);
         meter.measurePhase("first snapshots", this::readFirstSnapshots);
         meter.measurePhase("wide commits", this::commitWideLoads);
@@ -110,6 +127,7 @@ public final class LeaderWorkScenario implements Callable<List<String>> {
         meter.measurePhase("replica count", this::changeReplicaCount);
         meter.measurePhase("expiry", this::expirePartitions);
         meter.measurePhase("truncate and purge", this::truncateTable);
+        meter.measurePhase("deletion of remote files", tiering::waitUntilDeleted);
         return meter.listViolations();
     }
 

@@ -1,5 +1,18 @@
 package io.cinder.coordinator.scale;
 
+import io.cinder.coordinator.Coordinator;
+import io.cinder.coordinator.CoordinatorConfig;
+import java.io.File;
+import java.lang.ref.Reference;
+import java.io.File;
+import java.lang.management.ManagementFactory;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Set;
+import io.cinder.testkit.SimulatedProcess;
+import io.cinder.testkit.Simulation;
+import com.google.common.base.Stopwatch;
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.coordinator.store.RocksDbStore;
@@ -31,8 +44,36 @@ class LeaderWorkTest {
     void measuresTaskTimes(@TempDir Path directory) {
         try (var store = new RocksDbStore(directory)) {
             store.restoreCheckpoint(null);
-            assertThat(new LeaderWorkScenario(_ -> store, LeaderWorkScenario.Size.BENCHMARK).call())
+            assertThat(new LeaderWorkScenario(_ -> store, LeaderWorkScenario.Size.BENCHMARK, name -> measureRestart(store, directory, name)).call())
                     .isEmpty();
         }
+    }
+
+    /// Prints the cost of a checkpoint, and the time and the heap with which a member loads the state.
+    private static void measureRestart(RocksDbStore store, Path directory, String name) {
+        Stopwatch checkpoint = Stopwatch.createStarted();
+        store.flushChanges();
+        store.createCheckpoint(name);
+        checkpoint.stop();
+        long initialBytes = measureHeapBytes();
+        Stopwatch restart = Stopwatch.createStarted();
+        store.verifyCheckpoint(name, Set.of());
+        SimulatedProcess process = new Simulation(1).addProcess("member");
+        var member = new Coordinator(
+                process.getEnvironment(), process.getRpc(), store, CoordinatorConfig.DEFAULT, "member", new PrometheusRegistry());
+        restart.stop();
+        System.out.printf(
+                "%s tablets: checkpointMegabytes=%d checkpointTime=%s restartTime=%s heapMegabytes=%d%n",
+                name,
+                Stream.of(directory.resolve(name).toFile().listFiles()).mapToLong(File::length).sum() >> 20,
+                checkpoint,
+                restart,
+                (measureHeapBytes() - initialBytes) >> 20);
+        Reference.reachabilityFence(member);
+    }
+
+    private static long measureHeapBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 }

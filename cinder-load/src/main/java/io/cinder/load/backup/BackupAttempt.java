@@ -56,7 +56,11 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
                     files.writeManifest(name, manifest);
                     return FilesCopied.NONE;
                 });
-            case BackupTask.RestoreTablet tablet -> restoreTablet(tablet);
+            case BackupTask.WritePage(List<SnapshotManifest.Tablet> tablets) ->
+                submitStep(() -> new FilesCopied(
+                        List.of(files.addRecord("partitions", RepositoryFiles.PageFile.CODEC, new RepositoryFiles.PageFile(tablets, files.dropCount()))), 0, 0, 0));
+            case BackupTask.RestoreTablet tablet ->
+                submitStep(() -> readSource(tablet)).thenCompose(source -> restoreTablet(tablet, source));
             case BackupTask.RestoreLabelFile(long jobId, String path) -> restoreLabels(jobId, path);
         };
     }
@@ -137,21 +141,35 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
                 .thenApply(_ -> FilesCopied.NONE);
     }
 
-    private CompletableFuture<FileTaskResult> restoreTablet(BackupTask.RestoreTablet task) {
-        return submitStep(() -> files.readRecord(requireNonNull(task.source().indexPath()), TabletIndex.CODEC))
+    private SnapshotManifest.Tablet readSource(BackupTask.RestoreTablet task) {
+        BackupTask.PageEntry entry = task.sourceEntry();
+        return entry == null
+                ? task.source()
+                : files.readRecord(entry.path(), RepositoryFiles.PageFile.CODEC).tablets().stream()
+                        .filter(tablet -> tablet.index() == entry.tabletIndex())
+                        .findFirst()
+                        .orElseThrow();
+    }
+
+    private CompletableFuture<FileTaskResult> restoreTablet(BackupTask.RestoreTablet task, SnapshotManifest.Tablet source) {
+        String indexPath = source.indexPath();
+        if (indexPath == null) {
+            return CompletableFuture.completedFuture(FilesCopied.NONE);
+        }
+        return submitStep(() -> files.readRecord(indexPath, TabletIndex.CODEC))
                 .thenCompose(index -> {
                     CompletableFuture<?> commit = task.isCommitted()
                             ? CompletableFuture.allOf()
                             : services.transactions()
                                     .beginRestore(task)
-                                    .thenCompose(transaction -> loadTablet(task, index, transaction));
+                                    .thenCompose(transaction -> loadTablet(task, source.version(), index, transaction));
                     return commit.thenApply(_ -> new FilesCopied(
                             List.of(), index.getRowCount(), index.getSizeBytes(), index.getSizeBytes()));
                 });
     }
 
     private CompletableFuture<CommitOutcome> loadTablet(
-            BackupTask.RestoreTablet task, TabletIndex index, LoadTransaction transaction) {
+            BackupTask.RestoreTablet task, long version, TabletIndex index, LoadTransaction transaction) {
         var counters = new LoadCounters(index.getRowCount(), 0, 0, index.getSizeBytes());
         return runInOrder(
                         index.listFiles(),
@@ -161,7 +179,7 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
                 .thenCompose(_ -> transaction.commit(
                         Fingerprint.NONE,
                         counters,
-                        commit -> commit.withMergedVersions(0, task.source().version())))
+                        commit -> commit.withMergedVersions(0, version)))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         transaction.abort(CinderException.from(failure).getMessage());

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 ///     repository                  the repository's ID
 ///     snapshots/NAME.manifest     a [SnapshotManifest], which is written last
 ///     labels/HASH                 a [LabelFile]
+///     partitions/HASH             a [PageFile]
 ///     tablets/ID/HASH             a [TabletIndex] or a [DataFile]
 ///     tablets/ID/latest-CLUSTER   a copy of the tablet's newest index, from which the next backup continues
 ///     drops/{started,finished}-N  the [DropLog]
@@ -62,6 +63,11 @@ public record RepositoryFiles(
     /// @param dropCount gives the file a name that no earlier drop can delete
     record LabelFile(List<BackupLabel> labels, long dropCount) {
         static final RecordCodec<LabelFile> CODEC = RecordCodec.of(LabelFile.class);
+    }
+
+    /// @param dropCount as in [LabelFile]
+    record PageFile(List<SnapshotManifest.Tablet> tablets, long dropCount) {
+        static final RecordCodec<PageFile> CODEC = RecordCodec.of(PageFile.class);
     }
 
     /// @param segments merged segments without removed rows

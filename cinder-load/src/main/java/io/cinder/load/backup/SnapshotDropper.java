@@ -1,5 +1,7 @@
 package io.cinder.load.backup;
 
+import java.util.stream.Stream;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
@@ -54,8 +56,14 @@ public record SnapshotDropper(RepositoryFiles files, Runnable checkActive) {
     private long deleteUnusedFiles(Runnable checkCurrent) {
         List<String> snapshotNames = files.listSnapshotNames();
         Set<String> labelPaths = new HashSet<>();
-        visitManifests(snapshotNames, manifest -> labelPaths.addAll(manifest.labelPaths()));
-        long fileCount = deleteOtherFiles("labels", labelPaths, checkCurrent);
+        Set<String> pagePaths = new HashSet<>();
+        visitManifests(snapshotNames, manifest -> {
+            labelPaths.addAll(manifest.labelPaths());
+            streamPartitions(manifest)
+                    .flatMap(partition -> Stream.ofNullable(partition.page()))
+                    .forEach(page -> pagePaths.add(page.path()));
+        });
+        long fileCount = deleteOtherFiles("labels", labelPaths, checkCurrent) + deleteOtherFiles("partitions", pagePaths, checkCurrent);
 
         Set<String> allDirectories = new TreeSet<>();
         files.visitPaths("tablets/*/*", path -> allDirectories.add(getDirectory(path)));
@@ -77,9 +85,9 @@ public record SnapshotDropper(RepositoryFiles files, Runnable checkActive) {
         SetMultimap<String, String> pathsByDirectory = HashMultimap.create();
         visitManifests(
                 snapshotNames,
-                manifest -> manifest.tables().stream()
-                        .flatMap(table -> table.partitions().stream())
-                        .flatMap(partition -> partition.tablets().stream())
+                manifest -> streamPartitions(manifest)
+                        .gather(Gatherers.mapConcurrent(CONCURRENT_DIRECTORY_COUNT, this::readTablets))
+                        .flatMap(List::stream)
                         .forEach(tablet -> {
                             String path = tablet.indexPath();
                             if (path != null && directories.contains(getDirectory(path))) {
@@ -87,6 +95,16 @@ public record SnapshotDropper(RepositoryFiles files, Runnable checkActive) {
                             }
                         }));
         return pathsByDirectory;
+    }
+
+    private static Stream<SnapshotManifest.Partition> streamPartitions(SnapshotManifest manifest) {
+        return manifest.tables().stream().flatMap(table -> table.partitions().stream());
+    }
+
+    private List<SnapshotManifest.Tablet> readTablets(SnapshotManifest.Partition partition) {
+        checkActive.run();
+        SnapshotManifest.Page page = partition.page();
+        return page == null ? partition.tablets() : files.readRecord(page.path(), RepositoryFiles.PageFile.CODEC).tablets();
     }
 
     /// An unreadable manifest or index ends the drop, because it may need any file.

@@ -42,14 +42,23 @@ public sealed interface BackupTask {
     ///
     /// @param partition has the tablet at the index of `source`, and may lack the others
     /// @param isCommitted an earlier attempt has committed, and only its result was lost
+    /// @param sourceEntry if not null, it has the version and the path of `source`
     @TypeId(4)
     record RestoreTablet(
             BackupJobSpec spec,
             TableDescriptor table,
             PartitionDescriptor partition,
             SnapshotManifest.Tablet source,
-            boolean isCommitted)
+            boolean isCommitted,
+            @Nullable PageEntry sourceEntry)
             implements BackupTask {}
+
+    /// The tablet with an index in a [SnapshotManifest.Page].
+    record PageEntry(String path, int tabletIndex) {}
+
+    /// Writes a [SnapshotManifest.Page], after the tasks of its tablets.
+    @TypeId(6)
+    record WritePage(List<SnapshotManifest.Tablet> tablets) implements BackupTask {}
 
     @TypeId(5)
     record RestoreLabelFile(long jobId, String path) implements BackupTask {}

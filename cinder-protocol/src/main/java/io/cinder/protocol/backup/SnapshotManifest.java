@@ -1,5 +1,7 @@
 package io.cinder.protocol.backup;
 
+import java.util.BitSet;
+
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
@@ -64,39 +66,48 @@ public record SnapshotManifest(
                     frozenTime);
         }
 
-        private Table mapTablets(UnaryOperator<Tablet> mapper) {
-            List<Partition> mapped = partitions.stream()
-                    .map(partition -> new Partition(
-                            partition.key(),
-                            partition.tabletCount(),
-                            partition.tablets().stream().map(mapper).toList(),
-                            partition.bucketCount()))
-                    .toList();
-            return new Table(id, definition, mapped, routineLoads, backupName, frozenTime);
+        public Table withPartitions(List<Partition> newPartitions) {
+            return new Table(id, definition, newPartitions, routineLoads, backupName, frozenTime);
         }
     }
 
+    /// From `Feature.PAGED_BACKUPS`, `tablets` is empty, so that no log entry or message has a record for every tablet.
+    ///
     /// @param tablets only those with a version
-    public record Partition(long key, int tabletCount, List<Tablet> tablets, int bucketCount) {}
+    /// @param plan replaces them in a running backup
+    /// @param page replaces them in a repository and in a restore, unless there are none
+    public record Partition(
+            long key, int tabletCount, List<Tablet> tablets, int bucketCount, @Nullable TabletPlan plan, @Nullable Page page) {
+        public Partition withTablets(List<Tablet> newTablets, @Nullable Page newPage) {
+            return new Partition(key, tabletCount, newTablets, bucketCount, null, newPage);
+        }
+    }
+
+    /// A file with the tablets of one partition.
+    ///
+    /// @param indexes of those tablets
+    public record Page(String path, BitSet indexes) {}
 
     /// @param indexPath the file that lists the tablet's data files; null if it has no rows, or is not copied yet
     /// @param rewrittenVersion the rows through this version are in other tablets of the snapshot
     public record Tablet(
             TabletId id, int index, long version, @Nullable String indexPath, long rewrittenVersion) {
+        public Tablet withIndexPath(@Nullable String path) {
+            return new Tablet(id, index, version, path, rewrittenVersion);
+        }
+
         public Tablet withIndex(int newIndex) {
             return new Tablet(id, newIndex, version, indexPath, rewrittenVersion);
         }
     }
 
     /// Completes the plan of a backup with the files that it has written.
-    public SnapshotManifest withPaths(Map<TabletId, String> indexPaths, List<String> newLabelPaths) {
-        UnaryOperator<Tablet> addPath = tablet -> new Tablet(
-                tablet.id(), tablet.index(), tablet.version(), indexPaths.get(tablet.id()), tablet.rewrittenVersion());
+    public SnapshotManifest withPaths(List<Table> newTables, List<String> newLabelPaths) {
         return new SnapshotManifest(
                 position,
                 epochMillis,
                 databaseName,
-                tables.stream().map(table -> table.mapTablets(addPath)).toList(),
+                newTables,
                 labelDatabaseIds,
                 newLabelPaths,
                 featureLevel);

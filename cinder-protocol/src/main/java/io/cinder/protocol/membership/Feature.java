@@ -63,6 +63,10 @@ public enum Feature {
     /// The table property `partition_live_number`.
     PARTITION_LIVE_NUMBER(FeatureLevel.LEVEL_4, "partition_live_number"),
 
+    /// The `plan` and the `page` of a backup's partitions, a repository's `partitions/`, and the tasks that write and
+    /// read those.
+    PAGED_BACKUPS(FeatureLevel.LEVEL_4, "A backup of this size"),
+
     /// `PushBatch` and `ExpireHistoryPage`; one version change per log entry, with the records of its partitions in
     /// batches; `isOnePhase` of label records; and `PARTITION_POSITION` records of routine loads.
     PUSH_BATCHES(FeatureLevel.LEVEL_4, "A batch of requests"),

@@ -179,7 +179,7 @@ class BackupTest {
                     .toList();
         }
 
-        assertThat(hashedFiles).hasSize(3);
+        assertThat(hashedFiles).hasSize(4);
         for (Path file : hashedFiles) {
             invertMiddleByte(file);
             assertThat(runJob("RESTORE SNAPSHOT first FROM " + database + " ON (sales AS copy)")
