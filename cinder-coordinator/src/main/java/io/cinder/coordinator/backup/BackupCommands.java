@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
@@ -30,21 +31,19 @@ import io.cinder.protocol.backup.ReadBackupLabels;
 import io.cinder.protocol.backup.Repository;
 import io.cinder.protocol.backup.SnapshotManifest;
 import io.cinder.protocol.backup.SubmitBackup;
+import io.cinder.protocol.backup.TabletPlan;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.rpc.Empty;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Arrays;
-import java.util.stream.LongStream;
-import com.google.common.primitives.Longs;
-import io.cinder.protocol.backup.TabletPlan;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /// Takes the snapshot of a backup, and serves its labels. Confined to the event loop.
 ///
@@ -168,7 +167,10 @@ public record BackupCommands(
     private SnapshotManifest.Partition describePartition(PartitionState partition) {
         List<List<TabletState>> groups = partition.getSplits().isRunning()
                 ? List.of(partition.getWriteStripe(0))
-                : partition.streamWithBucketSets().map(PartitionState::getTablets).toList();
+                : partition
+                        .streamWithBucketSets()
+                        .map(PartitionState::getTablets)
+                        .toList();
         LongStream.Builder idRuns = LongStream.builder();
         groups.forEach(group -> addIdRuns(group, idRuns));
         var plan = new TabletPlan(
@@ -176,10 +178,17 @@ public record BackupCommands(
                 Longs.concat(groups.stream().map(BackupCommands::copyVersions).toArray(long[][]::new)),
                 partition.getBucketSets().isEmpty()
                         ? new long[0]
-                        : partition.getTablets().stream().mapToLong(TabletState::getRewrittenVersion).toArray());
+                        : partition.getTablets().stream()
+                                .mapToLong(TabletState::getRewrittenVersion)
+                                .toArray());
         int bucketCount = partition.getBucketCount();
         var described = new SnapshotManifest.Partition(
-                partition.getKey(), Math.ceilDiv(plan.versions().length, bucketCount) * bucketCount, List.of(), bucketCount, plan, null);
+                partition.getKey(),
+                Math.ceilDiv(plan.versions().length, bucketCount) * bucketCount,
+                List.of(),
+                bucketCount,
+                plan,
+                null);
         return isPaged() ? described : described.withTablets(plan.listTablets(), null);
     }
 
@@ -199,7 +208,8 @@ public record BackupCommands(
     /// @param group consecutive tablets of one partition
     private static long[] copyVersions(List<TabletState> group) {
         TabletState first = group.getFirst();
-        return Arrays.copyOfRange(first.getPartition().copyTabletVersions(), first.getIndex(), first.getIndex() + group.size());
+        return Arrays.copyOfRange(
+                first.getPartition().copyTabletVersions(), first.getIndex(), first.getIndex() + group.size());
     }
 
     private boolean isPaged() {
@@ -212,7 +222,9 @@ public record BackupCommands(
                 .flatMap(PartitionState::streamWithBucketSets)
                 .mapToLong(partition -> isPaged()
                         ? partition.getTablets().size()
-                        : partition.getTablets().stream().filter(BackupCommands::hasOwnRows).count())
+                        : partition.getTablets().stream()
+                                .filter(BackupCommands::hasOwnRows)
+                                .count())
                 .sum();
         int maxCount = isPaged() ? MAX_PAGED_TABLET_COUNT : MAX_TABLET_COUNT;
         if (tabletCount > maxCount) {
@@ -253,7 +265,8 @@ public record BackupCommands(
                     int index = Collections.binarySearch(
                             Lists.transform(table.partitions(), SnapshotManifest.Partition::key), partition.getKey());
                     return index >= 0
-                            && findTabletId(table.partitions().get(index)).stream().flatMap(id -> tablets.findTablet(id).stream())
+                            && findTabletId(table.partitions().get(index)).stream()
+                                    .flatMap(id -> tablets.findTablet(id).stream())
                                     .anyMatch(tablet -> tablet.getPartition()
                                             .getOwner()
                                             .getId()
@@ -267,6 +280,7 @@ public record BackupCommands(
         TabletPlan plan = partition.plan();
         return plan == null
                 ? partition.tablets().stream().map(SnapshotManifest.Tablet::id).findFirst()
-                : Optional.of(plan.getFirstTabletId()).filter(_ -> Arrays.stream(plan.versions()).anyMatch(version -> version > 0));
+                : Optional.of(plan.getFirstTabletId())
+                        .filter(_ -> Arrays.stream(plan.versions()).anyMatch(version -> version > 0));
     }
 }

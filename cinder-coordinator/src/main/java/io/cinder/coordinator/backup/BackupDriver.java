@@ -1,26 +1,23 @@
 package io.cinder.coordinator.backup;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.fileload.SchedulerContext;
 import io.cinder.coordinator.node.NodeRecord;
-import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.Column;
 import io.cinder.protocol.backup.BackupTask;
 import io.cinder.protocol.backup.SnapshotManifest;
+import io.cinder.protocol.backup.TabletPlan;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.rpc.Empty;
-import java.util.HashMap;
-import java.util.List;
 import java.util.IdentityHashMap;
-import com.google.common.collect.Streams;
-import com.google.common.collect.Iterables;
-import io.cinder.protocol.backup.TabletPlan;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -63,9 +60,12 @@ final class BackupDriver extends CopyDriver {
             BackupJob.PartitionTasks tasks = job.getPagedPartitions().get(pageIndex);
             return job.findIncompleteTask(tasks.startIndex()) < tasks.endIndex() || !takePageTurn()
                     ? Optional.empty()
-                    : chooseNode(taskIndex).map(node -> new Assignment(node, new BackupTask.WritePage(readTablets(tasks))));
+                    : chooseNode(taskIndex)
+                            .map(node -> new Assignment(node, new BackupTask.WritePage(readTablets(tasks))));
         }
-        return isManifestDue() ? chooseNode(taskIndex).map(node -> new Assignment(node, createManifestTask())) : Optional.empty();
+        return isManifestDue()
+                ? chooseNode(taskIndex).map(node -> new Assignment(node, createManifestTask()))
+                : Optional.empty();
     }
 
     @Override
@@ -126,7 +126,8 @@ final class BackupDriver extends CopyDriver {
                 source.tablet().id(),
                 source.tablet().version(),
                 RowRemoval.selectForTablet(
-                        removals.getRemovalsAt(source.owner().tableId(), plan.position().logIndex()),
+                        removals.getRemovalsAt(
+                                source.owner().tableId(), plan.position().logIndex()),
                         source.tablet().id()),
                 source.tablet().rewrittenVersion(),
                 source.owner().table().definition().schema().isKeyTable()
@@ -142,7 +143,8 @@ final class BackupDriver extends CopyDriver {
         readResultCount += tasks.endIndex() - tasks.startIndex();
         return Streams.mapWithIndex(
                         job.getTablets(tasks).stream(),
-                        (tablet, offset) -> tablet.withIndexPath(Iterables.getFirst(readPaths(tasks.startIndex() + (int) offset), null)))
+                        (tablet, offset) -> tablet.withIndexPath(
+                                Iterables.getFirst(readPaths(tasks.startIndex() + (int) offset), null)))
                 .toList();
     }
 
@@ -151,7 +153,7 @@ final class BackupDriver extends CopyDriver {
     }
 
     private BackupTask createManifestTask() {
-        Map<SnapshotManifest.Partition, SnapshotManifest.Partition> written = new IdentityHashMap<>();
+        var written = new IdentityHashMap<SnapshotManifest.Partition, SnapshotManifest.Partition>();
         int pageTaskIndex = getFirstPageTaskIndex();
         for (BackupJob.PartitionTasks tasks : job.getPartitions()) {
             SnapshotManifest.Partition partition = tasks.partition();
@@ -161,7 +163,9 @@ final class BackupDriver extends CopyDriver {
                     tabletPlan == null
                             ? partition.withTablets(readTablets(tasks), null)
                             : partition.withTablets(
-                                    List.of(), new SnapshotManifest.Page(readPaths(pageTaskIndex++).getFirst(), tabletPlan.selectIndexes())));
+                                    List.of(),
+                                    new SnapshotManifest.Page(
+                                            readPaths(pageTaskIndex++).getFirst(), tabletPlan.selectIndexes())));
         }
         List<SnapshotManifest.Table> tables = plan.tables().stream()
                 .map(table -> table.withPartitions(table.partitions().stream()

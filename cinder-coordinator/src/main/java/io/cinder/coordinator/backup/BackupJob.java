@@ -1,26 +1,27 @@
 package io.cinder.coordinator.backup;
 
-import io.cinder.protocol.backup.BackupJobStatus.Kind;
-import io.cinder.protocol.backup.BackupJobStatus.State;
-import io.cinder.protocol.fileload.FileTaskResult.FilesCopied;
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.coordinator.machine.EntryStamp;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
 import io.cinder.protocol.backup.BackupJobSpec;
 import io.cinder.protocol.backup.BackupJobStatus;
+import io.cinder.protocol.backup.BackupJobStatus.Kind;
+import io.cinder.protocol.backup.BackupJobStatus.State;
+import io.cinder.protocol.backup.Repository;
+import io.cinder.protocol.backup.SnapshotManifest;
+import io.cinder.protocol.ddl.LabelChoice;
+import io.cinder.protocol.fileload.FileTaskResult.FilesCopied;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import io.cinder.coordinator.machine.EntryStamp;
-import io.cinder.protocol.ddl.LabelChoice;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import io.cinder.protocol.backup.Repository;
-import io.cinder.protocol.backup.SnapshotManifest;
-import io.cinder.core.id.TableId;
-import io.cinder.core.id.TabletId;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
 /// The replicated state of a running backup or restore. Confined to the event loop.
 ///
@@ -47,7 +48,11 @@ public final class BackupJob {
 
     /// The tablet tasks of one partition, from `startIndex` to the exclusive `endIndex`.
     record PartitionTasks(
-            TableId tableId, SnapshotManifest.Table table, SnapshotManifest.Partition partition, int startIndex, int endIndex) {}
+            TableId tableId,
+            SnapshotManifest.Table table,
+            SnapshotManifest.Partition partition,
+            int startIndex,
+            int endIndex) {}
 
     /// @param tablet has only its index if the partition has a page
     record TabletTask(PartitionTasks owner, SnapshotManifest.Tablet tablet) {}
@@ -72,7 +77,11 @@ public final class BackupJob {
             SnapshotManifest.Table table = definition.manifest().tables().get(index);
             for (SnapshotManifest.Partition partition : table.partitions()) {
                 var tasks = new PartitionTasks(
-                        definition.tableIds().get(index), table, partition, tabletTaskCount, tabletTaskCount + countTablets(partition));
+                        definition.tableIds().get(index),
+                        table,
+                        partition,
+                        tabletTaskCount,
+                        tabletTaskCount + countTablets(partition));
                 if (tasks.endIndex() > tabletTaskCount) {
                     partitions.put(tabletTaskCount, tasks);
                     tabletTaskCount = tasks.endIndex();
@@ -126,7 +135,8 @@ public final class BackupJob {
     }
 
     int getTaskCount() {
-        return tabletTaskCount + (isRestore() ? definition.manifest().labelPaths().size() : pagedPartitions.size() + 2);
+        return tabletTaskCount
+                + (isRestore() ? definition.manifest().labelPaths().size() : pagedPartitions.size() + 2);
     }
 
     int getRemainingTaskCount() {
@@ -171,7 +181,9 @@ public final class BackupJob {
         if (partition.plan() != null) {
             return partition.plan().selectIndexes().cardinality();
         }
-        return partition.page() != null ? partition.page().indexes().cardinality() : listTablets(partition).size();
+        return partition.page() != null
+                ? partition.page().indexes().cardinality()
+                : listTablets(partition).size();
     }
 
     private List<SnapshotManifest.Tablet> listTablets(SnapshotManifest.Partition partition) {
@@ -183,6 +195,8 @@ public final class BackupJob {
                     .mapToObj(index -> new SnapshotManifest.Tablet(new TabletId(0), index, 0, null, 0))
                     .toList();
         }
-        return partition.tablets().stream().filter(tablet -> !isRestore() || tablet.indexPath() != null).toList();
+        return partition.tablets().stream()
+                .filter(tablet -> !isRestore() || tablet.indexPath() != null)
+                .toList();
     }
 }

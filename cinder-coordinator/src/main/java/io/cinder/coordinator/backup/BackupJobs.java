@@ -255,13 +255,18 @@ public final class BackupJobs {
 
     /// Requires that the task has one.
     FilesCopied getResult(BackupJob job, int taskIndex) {
-        return storedResults.findValue(createTaskKey(job.getId(), taskIndex)).orElseThrow().result();
+        return storedResults
+                .findValue(createTaskKey(job.getId(), taskIndex))
+                .orElseThrow()
+                .result();
     }
 
     private void recordResult(RecordBackupTask task) {
         findJob(task.jobId()).ifPresent(job -> {
             job.setResult(
-                    task.taskIndex(), job.hasResult(task.taskIndex()) ? getResult(job, task.taskIndex()) : FilesCopied.NONE, task.result());
+                    task.taskIndex(),
+                    job.hasResult(task.taskIndex()) ? getResult(job, task.taskIndex()) : FilesCopied.NONE,
+                    task.result());
             storedResults.putValue(createTaskKey(task.jobId(), task.taskIndex()), task);
         });
     }

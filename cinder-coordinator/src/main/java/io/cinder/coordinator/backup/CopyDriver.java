@@ -18,7 +18,6 @@ import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /// Runs each task of a [BackupJob] until its result is logged, and then finishes the job.
 abstract class CopyDriver extends JobDriver {
@@ -52,7 +51,6 @@ abstract class CopyDriver extends JobDriver {
         this.context = context;
         this.jobs = jobs;
         this.job = job;
-        
     }
 
     /// Returns the command that the job needs before any further task, or to end.

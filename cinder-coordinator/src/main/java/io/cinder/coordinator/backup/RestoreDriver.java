@@ -1,9 +1,6 @@
 package io.cinder.coordinator.backup;
 
-import org.jspecify.annotations.Nullable;
-
 import io.cinder.coordinator.catalog.PartitionState;
-import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.fileload.SchedulerContext;
 import io.cinder.protocol.backup.BackupTask;
@@ -15,6 +12,7 @@ import io.cinder.protocol.rpc.Empty;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Creates the partitions of a restore, and then gives its tablets and label files to any nodes.
 final class RestoreDriver extends CopyDriver {
@@ -51,13 +49,15 @@ final class RestoreDriver extends CopyDriver {
         }
         BackupJob.TabletTask source = job.getTabletTask(taskIndex);
         SnapshotManifest.Partition sourcePartition = source.owner().partition();
-        return context.catalog().getTable(source.owner().tableId())
+        return context.catalog()
+                .getTable(source.owner().tableId())
                 .findPartition(sourcePartition.key())
                 .map(partition -> createTabletTask(partition, source.tablet(), sourcePartition.page()));
     }
 
     /// The placement of a whole partition in each of its tasks would make their total size quadratic.
-    private BackupTask createTabletTask(PartitionState partition, SnapshotManifest.Tablet source, SnapshotManifest.@Nullable Page page) {
+    private BackupTask createTabletTask(
+            PartitionState partition, SnapshotManifest.Tablet source, SnapshotManifest.@Nullable Page page) {
         TabletState tablet = partition.getTablets().get(source.index());
         boolean sendsOneTablet = Feature.BOUNDED_COMMANDS.isEnabled(
                 context.catalog().getCatalog().featureLevel());

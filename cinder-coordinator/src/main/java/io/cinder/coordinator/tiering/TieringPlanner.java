@@ -76,9 +76,12 @@ public final class TieringPlanner implements LeaderTask {
         return commands;
     }
 
+    /// The order is random, because a failure pauses the others, and a damaged tablet would otherwise always be first.
     private void addCandidate(CooldownScanner.Candidate candidate) {
-        if (!fileIdsByTablet.containsKey(candidate.tablet().getId())) {
-            candidates.add(candidate);
+        if (term.environment().random().nextBoolean()) {
+            candidates.addFirst(candidate);
+        } else {
+            candidates.addLast(candidate);
         }
     }
 

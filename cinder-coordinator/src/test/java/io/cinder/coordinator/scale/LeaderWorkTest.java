@@ -1,24 +1,21 @@
 package io.cinder.coordinator.scale;
 
-import io.cinder.coordinator.Coordinator;
-import io.cinder.coordinator.CoordinatorConfig;
-import java.io.File;
-import java.lang.ref.Reference;
-import java.io.File;
-import java.lang.management.ManagementFactory;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.util.Set;
-import io.cinder.testkit.SimulatedProcess;
-import io.cinder.testkit.Simulation;
-import com.google.common.base.Stopwatch;
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
+import io.cinder.coordinator.Coordinator;
+import io.cinder.coordinator.CoordinatorConfig;
 import io.cinder.coordinator.store.RocksDbStore;
+import io.cinder.testkit.SimulatedProcess;
+import io.cinder.testkit.Simulation;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.File;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,7 +41,11 @@ class LeaderWorkTest {
     void measuresTaskTimes(@TempDir Path directory) {
         try (var store = new RocksDbStore(directory)) {
             store.restoreCheckpoint(null);
-            assertThat(new LeaderWorkScenario(_ -> store, LeaderWorkScenario.Size.BENCHMARK, name -> measureRestart(store, directory, name)).call())
+            assertThat(new LeaderWorkScenario(
+                                    _ -> store,
+                                    LeaderWorkScenario.Size.BENCHMARK,
+                                    name -> measureRestart(store, directory, name))
+                            .call())
                     .isEmpty();
         }
     }
@@ -60,16 +61,24 @@ class LeaderWorkTest {
         store.verifyCheckpoint(name, Set.of());
         SimulatedProcess process = new Simulation(1).addProcess("member");
         var member = new Coordinator(
-                process.getEnvironment(), process.getRpc(), store, CoordinatorConfig.DEFAULT, "member", new PrometheusRegistry());
+                process.getEnvironment(),
+                process.getRpc(),
+                store,
+                CoordinatorConfig.DEFAULT,
+                "member",
+                new PrometheusRegistry());
         restart.stop();
         System.out.printf(
                 "%s tablets: checkpointMegabytes=%d checkpointTime=%s restartTime=%s heapMegabytes=%d%n",
                 name,
-                Stream.of(directory.resolve(name).toFile().listFiles()).mapToLong(File::length).sum() >> 20,
+                Stream.of(directory.resolve(name).toFile().listFiles())
+                                .mapToLong(File::length)
+                                .sum()
+                        >> 20,
                 checkpoint,
                 restart,
                 (measureHeapBytes() - initialBytes) >> 20);
-        Reference.reachabilityFence(member);
+        assertThat(member.getStateMachine()).isNotNull();
     }
 
     private static long measureHeapBytes() {

@@ -1,19 +1,20 @@
 package io.cinder.coordinator.scale;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cinder.core.runtime.Futures;
-import java.util.HashMap;
-import java.util.Map;
+import io.cinder.protocol.ddl.SetTableProperties;
 import io.cinder.protocol.tiering.PollRemoteTask;
 import io.cinder.protocol.tiering.ReadRemotePurge;
 import io.cinder.protocol.tiering.RemoteTask;
-import io.cinder.protocol.ddl.SetTableProperties;
 import io.cinder.protocol.tiering.StartRemoteTask;
 import io.cinder.protocol.tiering.StorageDdl;
 import io.cinder.protocol.tiering.StoragePolicy;
 import io.cinder.protocol.tiering.StorageResource;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /// Moves a table of a [LargeCluster] to an object store. The nodes complete each task without writing anything.
 final class TieringPhases {
@@ -34,7 +35,8 @@ final class TieringPhases {
     void moveTablets(int tabletCount) {
         cluster.call(new StorageDdl.CreateResource(
                 cluster.createRequestId(), new StorageResource(0, "store", "s3://cold", Map.of()), false));
-        cluster.call(new StorageDdl.CreatePolicy(cluster.createRequestId(), "cold", "store", Duration.ofSeconds(1), false));
+        cluster.call(
+                new StorageDdl.CreatePolicy(cluster.createRequestId(), "cold", "store", Duration.ofSeconds(1), false));
         setPolicy("cold");
         cluster.waitUntil(1, () -> writtenCount > 0);
         cluster.startTerm();
@@ -45,7 +47,9 @@ final class TieringPhases {
 
     /// Requires that the table has been purged of all its partitions.
     void waitUntilDeleted() {
-        cluster.waitUntil(10, () -> cluster.call(new ReadRemotePurge(table.descriptor.id())).fileCount() == 0);
+        cluster.waitUntil(
+                10,
+                () -> cluster.call(new ReadRemotePurge(table.descriptor.id())).fileCount() == 0);
         assertThat(deletedCount).isGreaterThanOrEqualTo(writtenCount);
     }
 
@@ -57,7 +61,8 @@ final class TieringPhases {
     }
 
     private void setPolicy(String name) {
-        cluster.call(new SetTableProperties(cluster.createRequestId(), table.descriptor.id(), Map.of(StoragePolicy.PROPERTY, name), 0));
+        cluster.call(new SetTableProperties(
+                cluster.createRequestId(), table.descriptor.id(), Map.of(StoragePolicy.PROPERTY, name), 0));
     }
 
     private void serveTasks(EmptyNode node) {
@@ -67,13 +72,18 @@ final class TieringPhases {
             tasks.put(token, start.task());
             return CompletableFuture.completedFuture(new StartRemoteTask.Response(token));
         });
-        node.process.getRpc().registerHandler(PollRemoteTask.class, poll -> Futures.completeAfter(
-                        node.process.getEnvironment().scheduler(), TASK_DURATION)
-                .thenApply(_ -> {
-                    RemoteTask task = tasks.remove(poll.token());
-                    writtenCount += task instanceof RemoteTask.WriteFile ? 1 : 0;
-                    deletedCount += task instanceof RemoteTask.DeleteFile ? 1 : 0;
-                    return new PollRemoteTask.Response(1, task.file().withSizes(EmptyNode.TABLET_BYTES, 100_000));
-                }));
+        node.process
+                .getRpc()
+                .registerHandler(
+                        PollRemoteTask.class,
+                        poll -> Futures.completeAfter(
+                                        node.process.getEnvironment().scheduler(), TASK_DURATION)
+                                .thenApply(_ -> {
+                                    RemoteTask task = tasks.remove(poll.token());
+                                    writtenCount += task instanceof RemoteTask.WriteFile ? 1 : 0;
+                                    deletedCount += task instanceof RemoteTask.DeleteFile ? 1 : 0;
+                                    return new PollRemoteTask.Response(
+                                            1, task.file().withSizes(EmptyNode.TABLET_BYTES, 100_000));
+                                }));
     }
 }

@@ -58,7 +58,13 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
                 });
             case BackupTask.WritePage(List<SnapshotManifest.Tablet> tablets) ->
                 submitStep(() -> new FilesCopied(
-                        List.of(files.addRecord("partitions", RepositoryFiles.PageFile.CODEC, new RepositoryFiles.PageFile(tablets, files.dropCount()))), 0, 0, 0));
+                        List.of(files.addRecord(
+                                "partitions",
+                                RepositoryFiles.PageFile.CODEC,
+                                new RepositoryFiles.PageFile(tablets, files.dropCount()))),
+                        0,
+                        0,
+                        0));
             case BackupTask.RestoreTablet tablet ->
                 submitStep(() -> readSource(tablet)).thenCompose(source -> restoreTablet(tablet, source));
             case BackupTask.RestoreLabelFile(long jobId, String path) -> restoreLabels(jobId, path);
@@ -151,21 +157,21 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
                         .orElseThrow();
     }
 
-    private CompletableFuture<FileTaskResult> restoreTablet(BackupTask.RestoreTablet task, SnapshotManifest.Tablet source) {
+    private CompletableFuture<FileTaskResult> restoreTablet(
+            BackupTask.RestoreTablet task, SnapshotManifest.Tablet source) {
         String indexPath = source.indexPath();
         if (indexPath == null) {
             return CompletableFuture.completedFuture(FilesCopied.NONE);
         }
-        return submitStep(() -> files.readRecord(indexPath, TabletIndex.CODEC))
-                .thenCompose(index -> {
-                    CompletableFuture<?> commit = task.isCommitted()
-                            ? CompletableFuture.allOf()
-                            : services.transactions()
-                                    .beginRestore(task)
-                                    .thenCompose(transaction -> loadTablet(task, source.version(), index, transaction));
-                    return commit.thenApply(_ -> new FilesCopied(
-                            List.of(), index.getRowCount(), index.getSizeBytes(), index.getSizeBytes()));
-                });
+        return submitStep(() -> files.readRecord(indexPath, TabletIndex.CODEC)).thenCompose(index -> {
+            CompletableFuture<?> commit = task.isCommitted()
+                    ? CompletableFuture.allOf()
+                    : services.transactions()
+                            .beginRestore(task)
+                            .thenCompose(transaction -> loadTablet(task, source.version(), index, transaction));
+            return commit.thenApply(
+                    _ -> new FilesCopied(List.of(), index.getRowCount(), index.getSizeBytes(), index.getSizeBytes()));
+        });
     }
 
     private CompletableFuture<CommitOutcome> loadTablet(
@@ -176,10 +182,8 @@ record BackupAttempt(BackupTasks services, RepositoryFiles files, BooleanSupplie
                         file -> submitStep(() -> readSegments(task, file.path()))
                                 .thenCompose(transaction::writeSegments))
                 .thenCompose(_ -> transaction.prepare(List.of()))
-                .thenCompose(_ -> transaction.commit(
-                        Fingerprint.NONE,
-                        counters,
-                        commit -> commit.withMergedVersions(0, version)))
+                .thenCompose(_ ->
+                        transaction.commit(Fingerprint.NONE, counters, commit -> commit.withMergedVersions(0, version)))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         transaction.abort(CinderException.from(failure).getMessage());

@@ -1,7 +1,5 @@
 package io.cinder.load.backup;
 
-import java.util.stream.Stream;
-
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
@@ -16,6 +14,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /// Deletes a snapshot, and then every file of its repository that no other snapshot needs. It blocks.
 ///
@@ -63,7 +62,8 @@ public record SnapshotDropper(RepositoryFiles files, Runnable checkActive) {
                     .flatMap(partition -> Stream.ofNullable(partition.page()))
                     .forEach(page -> pagePaths.add(page.path()));
         });
-        long fileCount = deleteOtherFiles("labels", labelPaths, checkCurrent) + deleteOtherFiles("partitions", pagePaths, checkCurrent);
+        long fileCount = deleteOtherFiles("labels", labelPaths, checkCurrent)
+                + deleteOtherFiles("partitions", pagePaths, checkCurrent);
 
         Set<String> allDirectories = new TreeSet<>();
         files.visitPaths("tablets/*/*", path -> allDirectories.add(getDirectory(path)));
@@ -104,7 +104,9 @@ public record SnapshotDropper(RepositoryFiles files, Runnable checkActive) {
     private List<SnapshotManifest.Tablet> readTablets(SnapshotManifest.Partition partition) {
         checkActive.run();
         SnapshotManifest.Page page = partition.page();
-        return page == null ? partition.tablets() : files.readRecord(page.path(), RepositoryFiles.PageFile.CODEC).tablets();
+        return page == null
+                ? partition.tablets()
+                : files.readRecord(page.path(), RepositoryFiles.PageFile.CODEC).tablets();
     }
 
     /// An unreadable manifest or index ends the drop, because it may need any file.

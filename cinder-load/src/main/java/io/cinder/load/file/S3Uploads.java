@@ -91,6 +91,10 @@ record S3Uploads(S3Client client) implements FileUploads {
                 () -> client.listMultipartUploadsPaginator(listing).uploads().stream()
                         .toList());
         for (MultipartUpload upload : uploads) {
+            // Some stores ignore the prefix of this listing.
+            if (!upload.key().startsWith(directory.key())) {
+                continue;
+            }
             String name = upload.key().substring(directory.key().length());
             if (name.indexOf('/') < 0 && isDiscarded.test(name)) {
                 abortUpload(directoryUri + name, upload.uploadId());

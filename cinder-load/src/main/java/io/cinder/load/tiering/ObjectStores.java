@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -46,10 +47,15 @@ public final class ObjectStores implements RemoteStores {
     private static final class Store {
         final StorageResource resource;
         final Supplier<FileSource> source;
+        final AtomicLong successCount = new AtomicLong();
         volatile boolean isFailing;
 
         /// The store's lock guards it.
         CompletableFuture<?> probe = CompletableFuture.allOf();
+
+        /// Likewise. No read waits for this one, which notices the return of a store that is slower than the other's
+        /// timeout.
+        CompletableFuture<?> slowProbe = CompletableFuture.allOf();
 
         Store(StorageResource resource, FileSource.Factory sources) {
             this.resource = resource;
@@ -127,20 +133,23 @@ public final class ObjectStores implements RemoteStores {
             return CompletableFuture.allOf();
         }
         synchronized (store) {
-            if (store.probe.isDone()) {
-                store.probe = node.environment().workers().submit(WorkClass.REMOTE_IO, () -> {
-                    sendRead(file, PROBE_TIMEOUT, objects -> {
-                        try {
-                            var _ = objects.readFromObject(0, ByteBuffer.allocate(1));
-                        } catch (FileChangedException _) {
-                            // The store answers, and other queries need other files.
-                        }
-                    });
-                    return file;
-                });
-            }
+            store.probe = store.probe.isDone() ? sendProbe(file, PROBE_TIMEOUT) : store.probe;
+            store.slowProbe = store.slowProbe.isDone() ? sendProbe(file, READ_TIMEOUT) : store.slowProbe;
             return store.probe;
         }
+    }
+
+    private CompletableFuture<?> sendProbe(RemoteRange file, Duration timeout) {
+        return node.environment().workers().submit(WorkClass.REMOTE_IO, () -> {
+            sendRead(file, timeout, objects -> {
+                try {
+                    var _ = objects.readFromObject(0, ByteBuffer.allocate(1));
+                } catch (FileChangedException _) {
+                    // The store answers, and other queries need other files.
+                }
+            });
+            return file;
+        });
     }
 
     @Override
@@ -168,18 +177,23 @@ public final class ObjectStores implements RemoteStores {
     private void sendRead(RemoteRange file, Duration timeout, Read read) {
         Store store = getStore(file);
         long startNanos = scheduler.getNanoTime();
+        long initialSuccessCount = store.successCount.get();
         RemoteObjects objects = openObjects(file, () -> scheduler.getNanoTime() - startNanos > timeout.toNanos());
         String problem;
         SourceOutageException outage = null;
         try {
             read.readObjects(objects);
+            store.successCount.incrementAndGet();
             store.isFailing = false;
             requests.labelValues("succeeded").inc();
             return;
         } catch (FileChangedException _) {
             problem = "an object is missing or truncated";
         } catch (IOException failure) {
-            store.isFailing = true;
+            // A request that began during an outage can fail after its end.
+            if (store.successCount.get() == initialSuccessCount) {
+                store.isFailing = true;
+            }
             outage = new SourceOutageException(failure);
             problem = failure instanceof InterruptedIOException
                     ? "no request has succeeded within timeoutSeconds=" + timeout.toSeconds()

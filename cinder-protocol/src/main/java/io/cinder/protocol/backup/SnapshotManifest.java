@@ -1,7 +1,5 @@
 package io.cinder.protocol.backup;
 
-import java.util.BitSet;
-
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
@@ -10,9 +8,9 @@ import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.routine.RoutineLoadBackup;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /// The root of a snapshot in a repository: some tables of one database at one log index.
@@ -77,7 +75,12 @@ public record SnapshotManifest(
     /// @param plan replaces them in a running backup
     /// @param page replaces them in a repository and in a restore, unless there are none
     public record Partition(
-            long key, int tabletCount, List<Tablet> tablets, int bucketCount, @Nullable TabletPlan plan, @Nullable Page page) {
+            long key,
+            int tabletCount,
+            List<Tablet> tablets,
+            int bucketCount,
+            @Nullable TabletPlan plan,
+            @Nullable Page page) {
         public Partition withTablets(List<Tablet> newTablets, @Nullable Page newPage) {
             return new Partition(key, tabletCount, newTablets, bucketCount, null, newPage);
         }
@@ -104,13 +107,7 @@ public record SnapshotManifest(
     /// Completes the plan of a backup with the files that it has written.
     public SnapshotManifest withPaths(List<Table> newTables, List<String> newLabelPaths) {
         return new SnapshotManifest(
-                position,
-                epochMillis,
-                databaseName,
-                newTables,
-                labelDatabaseIds,
-                newLabelPaths,
-                featureLevel);
+                position, epochMillis, databaseName, newTables, labelDatabaseIds, newLabelPaths, featureLevel);
     }
 
     public SnapshotManifest withTables(List<Table> newTables) {

@@ -1,9 +1,9 @@
 package io.cinder.protocol.backup;
 
+import io.cinder.core.id.TabletId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import io.cinder.core.id.TabletId;
 
 /// The tablets of one partition at the snapshot of a running backup, in a few bytes each.
 ///
@@ -32,7 +32,11 @@ public record TabletPlan(long[] idRuns, long[] versions, long[] rewrittenVersion
             for (long id = idRuns[run]; id < idRuns[run] + idRuns[run + 1]; id++, index++) {
                 if (indexes.get(index)) {
                     tablets.add(new SnapshotManifest.Tablet(
-                            new TabletId(id), index, versions[index], null, index < rewrittenVersions.length ? rewrittenVersions[index] : 0));
+                            new TabletId(id),
+                            index,
+                            versions[index],
+                            null,
+                            index < rewrittenVersions.length ? rewrittenVersions[index] : 0));
                 }
             }
         }

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Bytes;
 import io.cinder.tests.harness.S3Server;
 import io.cinder.tools.support.Waits;
@@ -24,7 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,7 +45,7 @@ final class FaultyStore implements Closeable {
         DROP_RESPONSE,
         /// Closes the connection at once.
         RESET,
-        /// Never answers.
+        /// Does not answer, and closes the connection when the faults end.
         HANG
     }
 
@@ -52,7 +55,8 @@ final class FaultyStore implements Closeable {
     private final Path bucketDirectory;
     private final S3Server server;
     private final ServerSocket listener = new ServerSocket(0, 256, InetAddress.getLoopbackAddress());
-    private final AtomicLong readBytes = new AtomicLong();
+    private final Multiset<String> readBytesByRootPath = ConcurrentHashMultiset.create();
+    private volatile CompletableFuture<Void> faultEnd = new CompletableFuture<>();
     private volatile Function<String, Action> fault = _ -> Action.FORWARD;
     private volatile Duration latency = Duration.ZERO;
 
@@ -81,6 +85,7 @@ final class FaultyStore implements Closeable {
 
     /// @param newFault gets each request line, such as `GET /cold/key HTTP/1.1`, on that request's own thread
     void setFault(Function<String, Action> newFault) {
+        faultEnd = new CompletableFuture<>();
         fault = newFault;
     }
 
@@ -91,11 +96,12 @@ final class FaultyStore implements Closeable {
     void clearFaults() {
         fault = _ -> Action.FORWARD;
         latency = Duration.ZERO;
+        faultEnd.complete(null);
     }
 
-    /// Returns the size of the bodies of all successful reads of objects so far.
-    long getReadBytes() {
-        return readBytes.get();
+    /// Returns the size of the bodies of all successful reads under a root path so far.
+    long getReadBytes(String rootPath) {
+        return readBytesByRootPath.count(rootPath);
     }
 
     /// Returns the objects and the parts of uploads of the remote files under a root path.
@@ -153,7 +159,7 @@ final class FaultyStore implements Closeable {
                 }
                 case DROP_RESPONSE -> forwardRequest(head, body);
                 case RESET -> {}
-                case HANG -> input.transferTo(OutputStream.nullOutputStream());
+                case HANG -> faultEnd.join();
             }
         } catch (IOException _) {
             // The client has closed the connection.
@@ -170,7 +176,7 @@ final class FaultyStore implements Closeable {
             String responseHead = readHead(input);
             byte[] responseBody = input.readAllBytes();
             if (responseHead.startsWith("HTTP/1.1 206")) {
-                readBytes.addAndGet(responseBody.length);
+                readBytesByRootPath.add(Splitter.on('/').splitToList(head).get(2), responseBody.length);
             }
             return Bytes.concat(responseHead.getBytes(ISO_8859_1), responseBody);
         }

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// A database whose table `sales` has a storage policy of its own, and whose table `control` has the same rows without
 /// one.
@@ -123,6 +124,15 @@ final class TieredDatabase {
 
     void executeSql(String sql) {
         cluster.getClient().executeStatement(name, sql);
+    }
+
+    /// Repeats `sql` until it fails with all `texts`, because a busy machine can cause another error.
+    void waitForError(String sql, String... texts) {
+        Waits.waitUntil(sql + " fails with " + List.of(texts), TestCluster.TIMEOUT, () -> {
+            RawResponse response = sendSql(sql);
+            assertThat(response.hasSucceeded()).as(response.body()).isFalse();
+            return Stream.of(texts).allMatch(response.body()::contains);
+        });
     }
 
     /// Sends `sql` once.

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,8 +46,11 @@ class TieringCrashTest {
             var isKilled = new CompletableFuture<Void>();
             database.executeSql("ALTER TABLE sales SET ('storage_policy' = '')");
             database.pushBatches(1, 2_000);
+            // Earlier reads are those of the file that the move replaces.
+            var hasCompletedUpload = new AtomicBoolean();
             store.setFault(request -> {
-                if (request.matches(step)) {
+                hasCompletedUpload.compareAndSet(false, request.matches("POST .*uploadId.*"));
+                if (request.matches(step) && (hasCompletedUpload.get() || !step.startsWith("GET"))) {
                     hasArrived.complete(null);
                     isKilled.join();
                 }
