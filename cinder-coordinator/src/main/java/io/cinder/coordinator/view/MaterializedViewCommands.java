@@ -198,12 +198,14 @@ public record MaterializedViewCommands(
                 .filter(partition -> repair.isValid(ViewPartitions.getCoverage(partition)));
         return commitIfValid(command.commit(), valid, new BitSet(), partition -> {
             ViewCoverage coverage = ViewPartitions.getCoverage(partition);
-            boolean hasRows = !command.commit().tablets().isEmpty();
+            ViewCoverage repaired = repair.appliesRemovals()
+                    ? coverage.applyRemovals(repair.throughRemovalNumber())
+                    : coverage.fillGaps(repair.versions());
             partitions.updateCoverage(
                     partition,
-                    repair.appliesRemovals()
-                            ? coverage.applyRemovals(repair.throughRemovalNumber(), hasRows)
-                            : coverage.fillGaps(repair.versions(), hasRows));
+                    command.commit().tablets().isEmpty()
+                            ? repaired
+                            : repaired.addRepair(command.commit().transactionId(), repair.appliesRemovals()));
         });
     }
 

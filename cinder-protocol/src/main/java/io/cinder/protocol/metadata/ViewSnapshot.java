@@ -1,12 +1,24 @@
 package io.cinder.protocol.metadata;
 
+import io.cinder.core.id.TransactionId;
+import java.util.List;
+
 /// The state of a view partition that a scan reads: its tablets, and the deltas that their replicas buffer.
 ///
 /// The *position* of a base partition is the sum of its tablet versions, so each of its commits raises it.
 ///
 /// @param repairCount see [ViewCoverage]; with `flushedPosition`, it determines the rows of the tablets
 /// @param position the buffered deltas are those of the commits after `flushedPosition`, and through this one
-public record ViewSnapshot(long repairCount, long flushedPosition, long position) {
+/// @param recentRepairIds see [ViewCoverage]
+public record ViewSnapshot(long repairCount, long flushedPosition, long position, List<TransactionId> recentRepairIds) {
+    public ViewSnapshot(long repairCount, long flushedPosition, long position) {
+        this(repairCount, flushedPosition, position, List.of());
+    }
+
+    public ViewSnapshot withFlushedPosition(long newPosition) {
+        return new ViewSnapshot(repairCount, newPosition, position, recentRepairIds);
+    }
+
     public boolean hasBufferedDeltas() {
         return position > flushedPosition;
     }

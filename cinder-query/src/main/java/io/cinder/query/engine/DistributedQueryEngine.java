@@ -483,7 +483,7 @@ public final class DistributedQueryEngine implements QueryEngine {
             if (pendingRowCount == 0
                     || session.statementSnapshot() != null
                     || !ticket.pauseIfNarrow(
-                            () -> viewFallback.awaitRepair(resolved.tables().values(), pendingRowCount, deadline))) {
+                            () -> viewFallback.awaitRepair(resolved.tables().values(), pendingRowCount, resources))) {
                 return new Planned(resolved, planner, root);
             }
             memory.close();

@@ -2,6 +2,7 @@ package io.cinder.query.engine;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Comparators;
 import com.google.common.math.LongMath;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cinder.core.error.CinderException;
@@ -24,7 +25,7 @@ import java.util.concurrent.Semaphore;
 /// A view is unreadable for about a second after a removal or the loss of a buffer. Thousands of scans of a large table
 /// would overload the cluster for much longer, and delay the repair.
 final class ViewFallback {
-    /// What one thread needs for a row of the table. A query waits no longer than its scan would take that way.
+    /// What one thread needs for a row of the table. No query reads the table before that time has passed.
     private static final long NANOS_PER_ROW = 5;
 
     private static final Duration MAX_WAIT = Duration.ofSeconds(10);
@@ -33,6 +34,13 @@ final class ViewFallback {
     private static final Duration MAX_REPLACING_SCAN_TIME = Duration.ofSeconds(1);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    enum Action {
+        WAIT,
+        /// Reads the table unless another such query of this node does, and otherwise waits.
+        SCAN_ALONE,
+        SCAN
+    }
 
     private record Removal(TableId tableId, long sequenceNumber) {}
 
@@ -57,23 +65,37 @@ final class ViewFallback {
     }
 
     /// Blocks briefly and returns true if the query should take another snapshot, in which its views may have
-    /// applied their removals. The limit counts from the first such query, so a long repair delays only the first
-    /// ones.
-    boolean awaitRepair(Collection<TableSnapshot> tables, long pendingRowCount, QueryDeadline deadline) {
-        long maxWaitNanos = Math.min(MAX_WAIT.toNanos(), LongMath.saturatedMultiply(NANOS_PER_ROW, pendingRowCount));
+    /// applied their removals.
+    boolean awaitRepair(Collection<TableSnapshot> tables, long pendingRowCount, QueryResources query) {
         long nowNanos = scheduler.getNanoTime();
-        boolean waits = maxWaitNanos >= POLL_INTERVAL.toNanos()
-                && deadline.getElapsedTime().toNanos() < maxWaitNanos
-                && tables.stream()
-                        .filter(table -> !table.removals().isEmpty())
-                        .map(table -> new Removal(table.descriptor().id(), table.lastRemovalNumber()))
-                        .anyMatch(removal -> nowNanos - firstWaitNanos.asMap().computeIfAbsent(removal, _ -> nowNanos)
-                                < maxWaitNanos);
+        // The time counts from the first such query, so a long repair delays only the first ones.
+        long waitedNanos = tables.stream()
+                .filter(table -> !table.removals().isEmpty())
+                .map(table -> new Removal(table.descriptor().id(), table.lastRemovalNumber()))
+                .mapToLong(removal -> nowNanos - firstWaitNanos.asMap().computeIfAbsent(removal, _ -> nowNanos))
+                .min()
+                .orElse(Long.MAX_VALUE);
+        Duration waitedTime = Comparators.max(
+                Duration.ofNanos(waitedNanos), query.getDeadline().getElapsedTime());
+        boolean waits = switch (chooseAction(pendingRowCount, waitedTime)) {
+            case WAIT -> true;
+            case SCAN_ALONE -> !tryAcquirePermit(query, Duration.ZERO);
+            case SCAN -> false;
+        };
         if (waits) {
             decisionCount.labelValues("waited").inc();
-            deadline.waitUntil(() -> scheduler.getNanoTime() - nowNanos >= POLL_INTERVAL.toNanos());
+            query.getDeadline().waitUntil(() -> scheduler.getNanoTime() - nowNanos >= POLL_INTERVAL.toNanos());
         }
         return waits;
+    }
+
+    /// Decides for a query whose view has yet to apply a removal to partitions with `rowCount` base rows.
+    static Action chooseAction(long rowCount, Duration waitedTime) {
+        Duration scanTime = Duration.ofNanos(LongMath.saturatedMultiply(NANOS_PER_ROW, rowCount));
+        if (scanTime.compareTo(POLL_INTERVAL) < 0 || waitedTime.compareTo(MAX_WAIT) >= 0) {
+            return Action.SCAN;
+        }
+        return waitedTime.compareTo(scanTime) < 0 ? Action.WAIT : Action.SCAN_ALONE;
     }
 
     /// Blocks until the table may replace the views that `views` has used, or throws a retryable error. While a
@@ -86,7 +108,8 @@ final class ViewFallback {
         long rowCount = views.countRecoverableRows(nodeId -> peers.getStatus(nodeId) != PeerHealth.Status.DOWN);
         boolean isRefused = isTransient
                 && rowCount > 0
-                && (rowCount > MAX_REPLACING_SCAN_TIME.toNanos() / NANOS_PER_ROW || !tryAcquirePermit(query));
+                && (rowCount > MAX_REPLACING_SCAN_TIME.toNanos() / NANOS_PER_ROW
+                        || !tryAcquirePermit(query, MAX_REPLACING_SCAN_TIME));
         decisionCount.labelValues(isRefused ? "refused" : "table").inc();
         if (isRefused) {
             throw new CinderException(
@@ -97,10 +120,9 @@ final class ViewFallback {
         }
     }
 
-    private boolean tryAcquirePermit(QueryResources query) {
+    private boolean tryAcquirePermit(QueryResources query, Duration timeout) {
         boolean isAcquired = query.getDeadline()
-                .runBlocking(
-                        () -> Uninterruptibles.tryAcquireUninterruptibly(tableScanPermit, MAX_REPLACING_SCAN_TIME));
+                .runBlocking(() -> Uninterruptibles.tryAcquireUninterruptibly(tableScanPermit, timeout));
         if (isAcquired) {
             query.addCleanupAction(tableScanPermit::release);
         }

@@ -167,8 +167,7 @@ public final class TabletSelector {
         for (int bucket = buckets.nextSetBit(0); bucket >= 0; bucket = buckets.nextSetBit(bucket + 1)) {
             long version = partition.tabletVersions()[bucket];
             TabletDescriptor tablet = partition.descriptor().tablets().get(bucket);
-            var view = new ViewSnapshot(
-                    oldest.repairCount(), coverage.flushState().getFlushedPosition(bucket, version), oldest.position());
+            var view = oldest.withFlushedPosition(coverage.flushState().getFlushedPosition(bucket, version));
             if (view.hasBufferedDeltas()) {
                 List<NodeId> nodeIds =
                         coverage.routing().getBufferingReplicas(bucket).listReadableNodeIds(tablet);

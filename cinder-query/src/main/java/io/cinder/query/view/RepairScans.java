@@ -49,9 +49,14 @@ public final class RepairScans {
         return view.view().describeTable(request.baseTable());
     }
 
+    /// Returns whether the view has only counts and sums.
+    public boolean isAdditive() {
+        return view.plan().isAdditive();
+    }
+
     /// Returns false if any row in the result of the scans means that the view partition must be built again.
     public boolean canAddRows() {
-        return !request.repair().appliesRemovals() || view.plan().isAdditive();
+        return !request.repair().appliesRemovals() || isAdditive();
     }
 
     public List<ScanTarget> listTargets() {

@@ -70,12 +70,17 @@ public final class ViewRepairRunner {
         private final RunViewRepair request;
         private final RepairScans scans;
         private final ViewRowWriter writer;
+        private final RepairRowSender rowSender;
         private boolean needsRebuild;
 
         Repair(RunViewRepair request, RepairScans scans, ViewRowWriter writer) {
             this.request = request;
             this.scans = scans;
             this.writer = writer;
+            rowSender = new RepairRowSender(scans.describeViewTable().getSchema());
+            if (scans.isAdditive() && !request.isBulk()) {
+                writer.setRowListener(rowSender::addRows);
+            }
         }
 
         CompletableFuture<RunViewRepair.Response> run() {
@@ -89,6 +94,7 @@ public final class ViewRepairRunner {
                             writer.abort();
                             return CompletableFuture.allOf();
                         }
+                        rowSender.sendRows(node, request.partition(), writer.getTransactionId());
                         return writer.commitRows(commit -> new CommitViewRepair(request.repair(), commit))
                                 .thenAccept(_ -> {});
                     })

@@ -4,6 +4,7 @@ import com.google.common.collect.AbstractIterator;
 import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.id.Fingerprint;
+import io.cinder.core.id.TransactionId;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Workers;
 import io.cinder.core.schema.TableSchema;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,7 @@ final class ViewRowWriter {
     private final Queue<Write> runningWrites = new ArrayDeque<>();
 
     private long runningBytes;
+    private Consumer<ColumnBatch> rowListener = _ -> {};
 
     private ViewRowWriter(Workers workers, LoadTransaction transaction, WorkClass workClass, int memoryBytes) {
         this.workers = workers;
@@ -92,6 +95,15 @@ final class ViewRowWriter {
                         }
                     });
                 });
+    }
+
+    TransactionId getTransactionId() {
+        return transaction.getId();
+    }
+
+    /// @param listener gets the rows of each write, on a worker
+    void setRowListener(Consumer<ColumnBatch> listener) {
+        rowListener = listener;
     }
 
     /// Writes the rows of `buffer` to the tablet of `bucket`.
@@ -165,6 +177,7 @@ final class ViewRowWriter {
 
     /// The rows of spread values stay in `bucket`, although their hashes are those of others.
     private List<EncodedSegment> encodeRows(ColumnBatch rows, @Nullable Integer bucket) {
+        rowListener.accept(rows);
         List<EncodedSegment> segments = rows.getRowCount() == 0 ? List.of() : encoder.encodeBatch(schema, rows);
         if (workClass == WorkClass.BULK) {
             workers.paceBulkTask();

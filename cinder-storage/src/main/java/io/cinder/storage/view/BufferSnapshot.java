@@ -161,7 +161,7 @@ public final class BufferSnapshot {
         ///
         /// @param hasStoredRows false if the tablet is empty
         public Optional<Iterator<ColumnBatch>> searchCache(boolean hasStoredRows) {
-            SliceSummary summary = summaries.findSummary(tabletId, hash);
+            SliceSummary summary = summaries.findRepairedSummary(tabletId, hash, snapshot);
             Optional<Iterator<ColumnBatch>> result;
             if (!hasStoredRows) {
                 result = selectGroups(null, snapshot.flushedPosition());
@@ -169,7 +169,6 @@ public final class BufferSnapshot {
                 // The flushed generations that are still in memory have all stored rows.
                 result = selectGroups(null, 0);
             } else if (summary != null
-                    && summary.repairCount() == snapshot.repairCount()
                     && summary.flushedPosition() >= completeStart
                     && summary.flushedPosition() <= snapshot.flushedPosition()) {
                 result = selectGroups(summary, summary.flushedPosition());

@@ -45,15 +45,15 @@ record SliceSummary(
         return groups.getSizeBytes() + boundedGroups.getSizeBytes();
     }
 
-    /// Returns the summary after the flush of a generation with the groups `added`, if any.
-    SliceSummary addGeneration(long endPosition, @Nullable Slice added) {
+    /// Returns the summary after a flush or a repair with the groups `added`, if any.
+    SliceSummary addRows(long newRepairCount, long endPosition, @Nullable Slice added) {
         if (added == null) {
-            return new SliceSummary(repairCount, endPosition, groups, boundedGroups, omittedBounds);
+            return new SliceSummary(newRepairCount, endPosition, groups, boundedGroups, omittedBounds);
         }
         if (omittedBounds == null) {
             var merged = new Slice(added);
             forEachSlot(groups, slot -> merged.addGroup(groups, slot));
-            return summarizeGroups(repairCount, endPosition, merged, MIN_KEPT_COUNT);
+            return summarizeGroups(newRepairCount, endPosition, merged, MIN_KEPT_COUNT);
         }
         long[] oldBounds = omittedBounds;
         Slice bounded = addToExistingGroups(boundedGroups, added);
@@ -73,7 +73,7 @@ record SliceSummary(
             throw DeltaLayout.createOverflow();
         }
         return new SliceSummary(
-                repairCount, endPosition, addToExistingGroups(groups, added), keptBounded.groups(), bounds);
+                newRepairCount, endPosition, addToExistingGroups(groups, added), keptBounded.groups(), bounds);
     }
 
     /// Returns whether `slices`, which have this summary's hash, are at most one that it can be combined with.

@@ -4,11 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.cinder.core.error.CinderException;
 import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
+import io.cinder.protocol.metadata.ViewSnapshot;
+import io.cinder.protocol.view.SendViewRepairRows;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -18,12 +23,21 @@ import org.jspecify.annotations.Nullable;
 final class SummaryCache {
     private record Key(TabletId tabletId, long hash) {}
 
+    private record RepairKey(TabletId tabletId, TransactionId transactionId) {}
+
+    /// The rows of repairs take at most this part of the capacity.
+    private static final int REPAIRS_SHARE_DIVISOR = 4;
+
+    private static final int REPAIR_OVERHEAD_BYTES = 200;
+
     private final long capacityBytes;
     private final MemoryReservation memory;
     private final LinkedHashMap<Key, SliceSummary> summaries = new LinkedHashMap<>();
     private final SetMultimap<TabletId, Long> hashesByTablet = LinkedHashMultimap.create();
+    private final LinkedHashMap<RepairKey, ByteBuffer> repairRows = new LinkedHashMap<>();
     private final LongAdder hitCount = new LongAdder();
     private final LongAdder missCount = new LongAdder();
+    private long repairBytes;
 
     SummaryCache(MemoryPool pool, long capacityBytes) {
         this.capacityBytes = capacityBytes;
@@ -46,7 +60,63 @@ final class SummaryCache {
         (isHit ? hitCount : missCount).increment();
     }
 
-    synchronized @Nullable SliceSummary findSummary(TabletId tabletId, long hash) {
+    /// Keeps the rows until later ones replace them, if the tablet has a summary.
+    synchronized void addRepairRows(SendViewRepairRows message) {
+        var key = new RepairKey(message.tabletId(), message.transactionId());
+        if (hashesByTablet.containsKey(message.tabletId()) && !repairRows.containsKey(key)) {
+            ByteBuffer rows = SliceMap.padDelta(message.rows());
+            repairRows.put(key, rows);
+            chargeRepairRows(rows, 1);
+            while (repairBytes > capacityBytes / REPAIRS_SHARE_DIVISOR) {
+                chargeRepairRows(repairRows.pollFirstEntry().getValue(), -1);
+            }
+        }
+    }
+
+    /// Returns the summary of a slice, if it has the repairs of `snapshot` or the replica has the rows of those
+    /// that it lacks. Runs on a worker.
+    @Nullable
+    SliceSummary findRepairedSummary(TabletId tabletId, long hash, ViewSnapshot snapshot) {
+        SliceSummary summary = findSummary(tabletId, hash);
+        List<TransactionId> ids = snapshot.recentRepairIds();
+        long missingCount = summary == null ? -1 : snapshot.repairCount() - summary.repairCount();
+        if (summary == null || missingCount <= 0 || missingCount > ids.size()) {
+            return missingCount == 0 ? summary : null;
+        }
+        var slices = new SliceMap(summary.groups().layout, Long.MAX_VALUE);
+        try {
+            for (TransactionId id : ids.subList(ids.size() - (int) missingCount, ids.size())) {
+                ByteBuffer rows = findRepairRows(new RepairKey(tabletId, id));
+                if (rows == null) {
+                    return null;
+                }
+                DeltaBlock.listBlocks(rows).forEach(block -> slices.addBlock(block, other -> other == hash, 1));
+            }
+            List<Slice> added = slices.getSlices(hash);
+            if (!summary.canCombine(added)) {
+                return null;
+            }
+            SliceSummary repaired = summary.addRows(
+                    snapshot.repairCount(), summary.flushedPosition(), added.isEmpty() ? null : added.getFirst());
+            putSummary(tabletId, repaired);
+            return repaired;
+        } catch (CinderException _) {
+            // A total has overflowed.
+            return null;
+        }
+    }
+
+    private synchronized @Nullable ByteBuffer findRepairRows(RepairKey key) {
+        return repairRows.get(key);
+    }
+
+    private void chargeRepairRows(ByteBuffer rows, int sign) {
+        long sizeBytes = sign * ((long) REPAIR_OVERHEAD_BYTES + rows.capacity());
+        repairBytes += sizeBytes;
+        memory.forceAddBytes(sizeBytes);
+    }
+
+    private synchronized @Nullable SliceSummary findSummary(TabletId tabletId, long hash) {
         var key = new Key(tabletId, hash);
         SliceSummary summary = summaries.get(key);
         if (summary != null) {
@@ -107,7 +177,9 @@ final class SummaryCache {
             if (summary.flushedPosition() >= startPosition
                     && summary.flushedPosition() <= generation.start
                     && summary.canCombine(added)) {
-                putSummary(tabletId, summary.addGeneration(endPosition, added.isEmpty() ? null : added.getFirst()));
+                putSummary(
+                        tabletId,
+                        summary.addRows(summary.repairCount(), endPosition, added.isEmpty() ? null : added.getFirst()));
             }
         }
     }

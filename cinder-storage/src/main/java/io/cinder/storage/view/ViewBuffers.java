@@ -17,6 +17,7 @@ import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.view.CloseViewGeneration;
 import io.cinder.protocol.view.SendViewDeltas;
+import io.cinder.protocol.view.SendViewRepairRows;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
@@ -91,6 +92,7 @@ public final class ViewBuffers {
                 .withoutExemplars()
                 .register(registry);
         context.rpc().registerReceiver(SendViewDeltas.class, (_, message) -> receiveDeltas(message));
+        context.rpc().registerReceiver(SendViewRepairRows.class, (_, message) -> summaries.addRepairRows(message));
     }
 
     public DeltaRecovery getRecovery() {

@@ -20,6 +20,7 @@ import io.cinder.core.schema.MergeRule;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.ViewSnapshot;
 import io.cinder.protocol.metadata.ViewSpread;
+import io.cinder.protocol.view.SendViewRepairRows;
 import io.cinder.protocol.view.SpreadViewKey;
 import io.cinder.storage.segment.BucketFunction;
 import io.cinder.storage.segment.EncodedSegment;
@@ -260,6 +261,54 @@ class GenerationTest {
             }
         }
         assertThat(hitCount).isGreaterThan(seed % 4 == 2 ? 20 : 0);
+    }
+
+    /// Each repair takes one of the highest products out of the ranking, and changes others.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsSummaryAcrossRepairsWhoseRowsHaveArrived(boolean arrives) {
+        var random = new Random(1);
+
+        var unused = new Generation(LAYOUT, 0, lock, Long.MAX_VALUE);
+        appendDelta(unused, random, 100_000, () -> BigDecimal.valueOf(random.nextInt(100)));
+        long hash = BucketFunction.computeHash(List.of(DataType.BIGINT), List.of(1L));
+        List<TransactionId> repairIds = new ArrayList<>();
+        Supplier<BufferSnapshot.TopGroupsSearch> startSearch = () -> new BufferSnapshot(
+                        TABLET_ID,
+                        LAYOUT,
+                        new ViewSnapshot(repairIds.size(), 1, 1, List.copyOf(repairIds)),
+                        List.of(),
+                        1,
+                        summaries)
+                .searchTopGroups(hash, SUM_COLUMN, 5);
+        BufferSnapshot.TopGroupsSearch first = startSearch.get();
+        first.addStoredRows(deltas.getFirst());
+        Map<List<@Nullable Object>, Totals> before =
+                sumRows(first.searchStoredRows().orElseThrow());
+
+        for (long id = 1; id <= 2; id++) {
+            appendDelta(unused, random, 500, () -> BigDecimal.valueOf(random.nextInt(-100, 100)));
+            deltas.getLast().addRow(List.of(1L, "p".repeat((int) id) + id, -1L, BigDecimal.valueOf(-1_000_000)));
+            repairIds.add(new TransactionId(id));
+            if (arrives || id == 1) {
+                summaries.addRepairRows(new SendViewRepairRows(
+                        TABLET_ID,
+                        repairIds.getLast(),
+                        new DeltaEncoder()
+                                .encodeBatch(SCHEMA, deltas.getLast())
+                                .getFirst()
+                                .bytes()));
+            }
+        }
+
+        Optional<Map<List<@Nullable Object>, Totals>> cached =
+                startSearch.get().searchCache(true).map(GenerationTest::sumRows);
+        BufferSnapshot.TopGroupsSearch exact = startSearch.get();
+        deltas.forEach(exact::addStoredRows);
+        Map<List<@Nullable Object>, Totals> expected =
+                sumRows(exact.searchStoredRows().orElseThrow());
+        assertThat(expected.keySet()).isNotEqualTo(before.keySet());
+        assertThat(cached).isEqualTo(arrives ? Optional.of(expected) : Optional.empty());
     }
 
     /// Returns whether the cache has answered.
