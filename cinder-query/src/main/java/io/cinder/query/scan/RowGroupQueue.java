@@ -264,8 +264,9 @@ final class RowGroupQueue {
 
         private BitSet selectNextRowGroups(List<SegmentSelection> opened) {
             int nextIndex = segmentIndex + 1;
+            List<CachedSegment> cached = segments;
             try {
-                BitSet rowGroups = selectRowGroups(opened.get(nextIndex));
+                BitSet rowGroups = selectRowGroups(opened.get(nextIndex), cached.get(nextIndex));
                 segmentIndex = nextIndex;
                 if (hasRemoteFiles) {
                     selectedSegmentCount.incrementAndGet();
@@ -275,7 +276,7 @@ final class RowGroupQueue {
                 throw missing.addSteps(
                         nextIndex + 1,
                         Math.min(nextIndex + SEGMENT_READ_AHEAD_COUNT, opened.size()),
-                        index -> selectRowGroups(opened.get(index)));
+                        index -> selectRowGroups(opened.get(index), cached.get(index)));
             }
         }
 
@@ -287,11 +288,17 @@ final class RowGroupQueue {
             disk.exhaustedCount().incrementAndGet();
         }
 
-        private BitSet selectRowGroups(SegmentSelection selection) {
+        private BitSet selectRowGroups(SegmentSelection selection, CachedSegment segment) {
             try {
-                return source.isRequested(selection)
+                BitSet rowGroups = source.isRequested(selection)
                         ? selector.selectRowGroups(selection.segment(), source.request())
                         : new BitSet();
+                // The mask of a key table already accounts for its reverts.
+                return !rowGroups.isEmpty()
+                                && selection.mask() == null
+                                && selector.isReverted(segment, source.request().tabletId())
+                        ? new BitSet()
+                        : rowGroups;
             } catch (CinderException failure) {
                 if (TabletSnapshot.isDamage(failure)) {
                     source.snapshot().reportCorruption(selection);

@@ -1,7 +1,11 @@
 package io.cinder.query.scan;
 
+import com.google.common.collect.Range;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TabletId;
+import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.query.plan.HashKeys;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.storage.replica.SnapshotScope;
@@ -61,6 +65,21 @@ final class RowGroupSelector {
     /// Returns tablets or segments, which are listed from the oldest, in the order in which to read them.
     <T> List<T> orderByAge(List<T> elements) {
         return topValues != null && topValues.prefersNewestRows() ? elements.reversed() : elements;
+    }
+
+    /// Returns whether one revert removes all rows of `segment`. The repair of a view reads the rows of a revert by
+    /// reverting all other loads. It blocks.
+    boolean isReverted(CachedSegment segment, TabletId tabletId) {
+        for (RowRemoval removal : scan.removals()) {
+            if (removal.isRevert() && removal.appliesToTablet(tabletId)) {
+                Range<TransactionId> ids = segment.getTransactionRange();
+                if (removal.transactions().contains(ids.lowerEndpoint())
+                        && removal.transactions().isUniformBetween(ids.lowerEndpoint(), ids.upperEndpoint())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /// Returns the row groups that may have rows for the scan. It blocks.
