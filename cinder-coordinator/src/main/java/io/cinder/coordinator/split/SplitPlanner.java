@@ -1,5 +1,11 @@
 package io.cinder.coordinator.split;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.cinder.core.id.NodeId;
+
+import io.cinder.coordinator.correction.VersionHistory;
+
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.LeaderTask;
@@ -24,9 +30,17 @@ import org.slf4j.LoggerFactory;
 public final class SplitPlanner implements LeaderTask {
     private static final Logger LOG = LoggerFactory.getLogger(SplitPlanner.class);
 
+    /// Placement may give a node twice its share of the copies.
+    private static final int ROOM_FACTOR = 2;
+
+    /// Until a split has left the history, the tablets keep the rows of their other halves, and the next one would copy
+    /// those too. That is worth the earlier split only while it takes a small part of the free space.
+    private static final int REPEATED_ROOM_FACTOR = 100;
+
     private final SplitCommands commands;
     private final HeartbeatTracker heartbeats;
     private final UsageTracker usage;
+ private final VersionHistory history;
     private final long targetTabletBytes;
 
     /// By bucket. Sizes for another bucket count include rows that a split has taken away, and are ignored.
@@ -35,22 +49,31 @@ public final class SplitPlanner implements LeaderTask {
     private final Set<PartitionState> changedPartitions = new LinkedHashSet<>();
     private final Map<PartitionState, Goal> goals = new HashMap<>();
 
+    /// The replicas of each target that have reported a live size, and so have their delete vectors.
+    private final SetMultimap<TabletState, NodeId> resolvedNodeIds = HashMultimap.create();
+
     /// The versions that the targets of a split must hold. Each later commit has a majority of them.
     private record Goal(long logIndex, long[] versions) {}
 
     public SplitPlanner(
-            SplitCommands commands, HeartbeatTracker heartbeats, UsageTracker usage, long targetTabletBytes) {
+            SplitCommands commands, HeartbeatTracker heartbeats, UsageTracker usage, VersionHistory history, long targetTabletBytes) {
+ this.history = history;
         this.commands = commands;
         this.heartbeats = heartbeats;
         this.usage = usage;
         this.targetTabletBytes = targetTabletBytes;
     }
 
-    public void recordSizes(Heartbeat.SizeReport report) {
+    public void recordSizes(NodeId nodeId, Heartbeat.SizeReport report) {
         for (Heartbeat.ReplicaSize size : report.changed()) {
             Heartbeat.LiveSize live = size.live();
             if (live != null) {
-                commands.tablets().findTablet(size.tabletId()).ifPresent(tablet -> recordSize(tablet, live));
+                commands.tablets().findTablet(size.tabletId()).ifPresent(tablet -> {
+ recordSize(tablet, live);
+ if (tablet.findSplitSource().isPresent()) {
+   resolvedNodeIds.put(tablet, nodeId);
+ }
+});
             }
         }
     }
@@ -71,6 +94,7 @@ public final class SplitPlanner implements LeaderTask {
             }
         }
         changedPartitions.clear();
+ resolvedNodeIds.keySet().removeIf(tablet -> tablet.findSplitSource().isEmpty() || commands.tablets().findTablet(tablet.getId()).isEmpty());
         goals.entrySet()
                 .removeIf(entry -> !commands.canEnd(entry.getKey())
                         || entry.getValue().logIndex()
@@ -103,22 +127,25 @@ public final class SplitPlanner implements LeaderTask {
         }
     }
 
-    /// A target starts as a copy of its source, and placement may give a node twice its share.
+    /// A target starts as a copy of its source.
     private boolean hasRoom(PartitionState partition) {
         int replicaCount = partition.getTable().getDescriptor().definition().replicaCount();
         List<NodeRecord> active = commands.nodes().getNodes().stream()
                 .filter(NodeRecord::isActive)
                 .toList();
         long copiedBytes = usage.sumUsage(partition.getTablets()).sizeBytes() * replicaCount;
-        return active.size() >= replicaCount
-                && active.stream().allMatch(node -> node.space().hasRoomFor(2 * copiedBytes / active.size()));
+        long oldestIndex = history.findOldestStamp().orElseThrow().logIndex();
+ int factor = partition.getBucketCountAt(oldestIndex) < partition.getBucketCount() ? REPEATED_ROOM_FACTOR : ROOM_FACTOR;
+ return active.size() >= replicaCount
+                && active.stream().allMatch(node -> node.space().hasRoomFor(factor * copiedBytes / active.size()));
     }
 
-    /// It also waits for the other live replicas, which queries would otherwise ask in vain.
+    /// It also waits until every live replica can answer queries at full speed.
     private boolean isFilled(TabletState target, Goal goal) {
         int completeCount = 0;
         for (TabletPlacement.Holder holder : target.getPlacement().current()) {
-            if (heartbeats.holdsVersions(
+            boolean isResolved = goal.versions()[target.getIndex()] == 0 || resolvedNodeIds.containsEntry(target, holder.nodeId());
+ if (isResolved && heartbeats.holdsVersions(
                     holder.nodeId(),
                     target.getId(),
                     goal.versions()[target.getIndex()],
