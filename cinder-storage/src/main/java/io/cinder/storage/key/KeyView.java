@@ -259,9 +259,9 @@ final class KeyView {
     private SupersededRows.@Nullable Marks findMarks(KeySegment segment, int rowGroupIndex) {
         SupersededRows vector = segment.getVector();
         return vector != null
-                        && vector.getBucketCount() <= bucket.count()
+                        
                         && revertedVersions.equals(limitVersions(vector.getRevertedVersions(), version))
-                ? vector.copyMarks(rowGroupIndex, version)
+                ? vector.copyMarks(rowGroupIndex, version, bucket.count())
                 : null;
     }
 

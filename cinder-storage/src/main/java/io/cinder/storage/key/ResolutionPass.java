@@ -42,7 +42,7 @@ final class ResolutionPass {
             if (vector.getCheckedVersion() < stampedVersion) {
                 vector.raiseMinVersion(stampedVersion);
             }
-            vector.setBucketCount(view.getBucket().count());
+            vector.raiseBucketCount(view.getBucket().count());
             segment.setVector(vector);
             segments.add(new JoinPlan.Member(source, vector));
         }

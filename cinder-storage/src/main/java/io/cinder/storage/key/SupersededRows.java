@@ -31,7 +31,12 @@ final class SupersededRows {
 
     private final int[] logSizes;
     private long logSize;
-    private volatile int bucketCount;
+    private int bucketCount;
+
+    /// The bucket count and the checked version before the last split, for the scans that began before it.
+    private int previousBucketCount;
+
+    private long previousCheckedVersion;
     private long minVersion;
     private long maxMarkedVersion;
     private long checkedVersion;
@@ -57,12 +62,16 @@ final class SupersededRows {
     }
 
     /// Returns the bucket count of the last pass, which may have left the rows of other buckets unmarked.
-    int getBucketCount() {
+    synchronized int getBucketCount() {
         return bucketCount;
     }
 
-    void setBucketCount(int count) {
-        bucketCount = count;
+    synchronized void raiseBucketCount(int count) {
+ if (count > bucketCount) {
+   previousBucketCount = bucketCount;
+   previousCheckedVersion = checkedVersion;
+   bucketCount = count;
+ }
     }
 
     /// Returns the version up to which every superseded row is marked.
@@ -138,13 +147,12 @@ final class SupersededRows {
     /// @param checkedVersion later versions may supersede further rows
     record Marks(long @Nullable [] words, long checkedVersion) {}
 
-    /// Returns null if `version` is below the minimum version.
-    synchronized @Nullable Marks copyMarks(int rowGroupIndex, long version) {
-        if (version < minVersion) {
-            return null;
-        }
+    /// Returns null if `version` is below the minimum version, or the view precedes two splits.
+    synchronized @Nullable Marks copyMarks(int rowGroupIndex, long version, int viewBucketCount) {
+ if (version < minVersion || viewBucketCount < previousBucketCount) { return null; }
+ long viewCheckedVersion = viewBucketCount < bucketCount ? previousCheckedVersion : checkedVersion;
         if (words[rowGroupIndex].length == 0) {
-            return new Marks(null, checkedVersion);
+            return new Marks(null, viewCheckedVersion);
         }
         long[] copy = words[rowGroupIndex].clone();
         for (int index = 0; version < maxMarkedVersion && index < logSizes[rowGroupIndex]; index++) {
@@ -154,7 +162,7 @@ final class SupersededRows {
                 copy[row / Long.SIZE] &= ~(1L << row);
             }
         }
-        return new Marks(copy, checkedVersion);
+        return new Marks(copy, viewCheckedVersion);
     }
 
     private void resizeLog(int rowGroupIndex, int capacity) {
