@@ -32,6 +32,25 @@ The package comment of `coordinator.split` has the protocol and its invariant. F
 The first plan started a split at the size on disk. That does not fall until the history expires, so it would have split again at once.
 Replicas now report their live rows, with the bucket count for which they counted them.
 
+## Splits under load
+
+`cinder bench keys` with 6 million keys and a small tablet target, three nodes on four cores of a busy machine, one run each. Every answer was
+right.
+
+| Buckets | Scan p50 | Push p99 |
+|---|---|---|
+| No split | 92 ms | 313 ms |
+| One split | 535 ms | 537 ms |
+| 3 to 12, two runs | 0.86 s and 17 s | 0.27 s and 13 s |
+| 1 to 16 | 31 s, and one scan failed | 1.7 s |
+
+The last run took 8 GB of disk space, and 720 MB once the history had expired. The slow scans read replicas without delete vectors, and each
+split copied the rows that the previous one had hidden. Three changes followed:
+
+- A split ends only once every live replica of its targets has reported a live size, and so has its vectors.
+- The vectors of the previous bucket count stay usable for scans from before the split.
+- While a split is in the history, the next one starts only if its copies take less than 1% of the free space.
+
 ## Limits
 
 - A table with partitions is not split. A file load needs one bucket count for all partitions, so all would have to double for the largest.
