@@ -130,7 +130,8 @@ final class LeaderTerm {
         this.statusReporter = new StatusReporter(
                 state.nodes(), state.catalog(), state.tablets(), heartbeats, this::assessReplicas, context);
         this.usage = new UsageTracker(state.tablets());
-        this.splits = new SplitPlanner(state.splits(), heartbeats, usage, state.versionHistory(), config.targetTabletBytes());
+        this.splits =
+                new SplitPlanner(state.splits(), heartbeats, usage, state.versionHistory(), config.targetTabletBytes());
         this.removals = new RemovalTracker(state.processor().getStore(), heartbeats, usage);
         this.transactionReporter = new OpenTransactionReporter(rpc, state.nodes(), state.transactions());
         this.fileLoadScheduler = new FileLoadScheduler(

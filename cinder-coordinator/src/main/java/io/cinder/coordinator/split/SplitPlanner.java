@@ -2,17 +2,15 @@ package io.cinder.coordinator.split;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import io.cinder.core.id.NodeId;
-
-import io.cinder.coordinator.correction.VersionHistory;
-
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.correction.VersionHistory;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.placement.TabletPlacement;
 import io.cinder.coordinator.placement.UsageTracker;
+import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.Heartbeat;
 import java.util.ArrayList;
@@ -40,7 +38,7 @@ public final class SplitPlanner implements LeaderTask {
     private final SplitCommands commands;
     private final HeartbeatTracker heartbeats;
     private final UsageTracker usage;
- private final VersionHistory history;
+    private final VersionHistory history;
     private final long targetTabletBytes;
 
     /// By bucket. Sizes for another bucket count include rows that a split has taken away, and are ignored.
@@ -56,8 +54,12 @@ public final class SplitPlanner implements LeaderTask {
     private record Goal(long logIndex, long[] versions) {}
 
     public SplitPlanner(
-            SplitCommands commands, HeartbeatTracker heartbeats, UsageTracker usage, VersionHistory history, long targetTabletBytes) {
- this.history = history;
+            SplitCommands commands,
+            HeartbeatTracker heartbeats,
+            UsageTracker usage,
+            VersionHistory history,
+            long targetTabletBytes) {
+        this.history = history;
         this.commands = commands;
         this.heartbeats = heartbeats;
         this.usage = usage;
@@ -69,11 +71,11 @@ public final class SplitPlanner implements LeaderTask {
             Heartbeat.LiveSize live = size.live();
             if (live != null) {
                 commands.tablets().findTablet(size.tabletId()).ifPresent(tablet -> {
- recordSize(tablet, live);
- if (tablet.findSplitSource().isPresent()) {
-   resolvedNodeIds.put(tablet, nodeId);
- }
-});
+                    recordSize(tablet, live);
+                    if (tablet.findSplitSource().isPresent()) {
+                        resolvedNodeIds.put(tablet, nodeId);
+                    }
+                });
             }
         }
     }
@@ -94,7 +96,10 @@ public final class SplitPlanner implements LeaderTask {
             }
         }
         changedPartitions.clear();
- resolvedNodeIds.keySet().removeIf(tablet -> tablet.findSplitSource().isEmpty() || commands.tablets().findTablet(tablet.getId()).isEmpty());
+        resolvedNodeIds
+                .keySet()
+                .removeIf(tablet -> tablet.findSplitSource().isEmpty()
+                        || commands.tablets().findTablet(tablet.getId()).isEmpty());
         goals.entrySet()
                 .removeIf(entry -> !commands.canEnd(entry.getKey())
                         || entry.getValue().logIndex()
@@ -135,8 +140,10 @@ public final class SplitPlanner implements LeaderTask {
                 .toList();
         long copiedBytes = usage.sumUsage(partition.getTablets()).sizeBytes() * replicaCount;
         long oldestIndex = history.findOldestStamp().orElseThrow().logIndex();
- int factor = partition.getBucketCountAt(oldestIndex) < partition.getBucketCount() ? REPEATED_ROOM_FACTOR : ROOM_FACTOR;
- return active.size() >= replicaCount
+        int factor = partition.getBucketCountAt(oldestIndex) < partition.getBucketCount()
+                ? REPEATED_ROOM_FACTOR
+                : ROOM_FACTOR;
+        return active.size() >= replicaCount
                 && active.stream().allMatch(node -> node.space().hasRoomFor(factor * copiedBytes / active.size()));
     }
 
@@ -144,12 +151,14 @@ public final class SplitPlanner implements LeaderTask {
     private boolean isFilled(TabletState target, Goal goal) {
         int completeCount = 0;
         for (TabletPlacement.Holder holder : target.getPlacement().current()) {
-            boolean isResolved = goal.versions()[target.getIndex()] == 0 || resolvedNodeIds.containsEntry(target, holder.nodeId());
- if (isResolved && heartbeats.holdsVersions(
-                    holder.nodeId(),
-                    target.getId(),
-                    goal.versions()[target.getIndex()],
-                    Math.max(goal.logIndex(), holder.assignmentIndex()))) {
+            boolean isResolved =
+                    goal.versions()[target.getIndex()] == 0 || resolvedNodeIds.containsEntry(target, holder.nodeId());
+            if (isResolved
+                    && heartbeats.holdsVersions(
+                            holder.nodeId(),
+                            target.getId(),
+                            goal.versions()[target.getIndex()],
+                            Math.max(goal.logIndex(), holder.assignmentIndex()))) {
                 completeCount++;
             } else if (commands.nodes().getNode(holder.nodeId()).isAlive()) {
                 return false;

@@ -258,9 +258,7 @@ final class KeyView {
 
     private SupersededRows.@Nullable Marks findMarks(KeySegment segment, int rowGroupIndex) {
         SupersededRows vector = segment.getVector();
-        return vector != null
-                        
-                        && revertedVersions.equals(limitVersions(vector.getRevertedVersions(), version))
+        return vector != null && revertedVersions.equals(limitVersions(vector.getRevertedVersions(), version))
                 ? vector.copyMarks(rowGroupIndex, version, bucket.count())
                 : null;
     }

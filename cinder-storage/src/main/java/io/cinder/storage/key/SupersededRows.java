@@ -67,11 +67,11 @@ final class SupersededRows {
     }
 
     synchronized void raiseBucketCount(int count) {
- if (count > bucketCount) {
-   previousBucketCount = bucketCount;
-   previousCheckedVersion = checkedVersion;
-   bucketCount = count;
- }
+        if (count > bucketCount) {
+            previousBucketCount = bucketCount;
+            previousCheckedVersion = checkedVersion;
+            bucketCount = count;
+        }
     }
 
     /// Returns the version up to which every superseded row is marked.
@@ -149,8 +149,10 @@ final class SupersededRows {
 
     /// Returns null if `version` is below the minimum version, or the view precedes two splits.
     synchronized @Nullable Marks copyMarks(int rowGroupIndex, long version, int viewBucketCount) {
- if (version < minVersion || viewBucketCount < previousBucketCount) { return null; }
- long viewCheckedVersion = viewBucketCount < bucketCount ? previousCheckedVersion : checkedVersion;
+        if (version < minVersion || viewBucketCount < previousBucketCount) {
+            return null;
+        }
+        long viewCheckedVersion = viewBucketCount < bucketCount ? previousCheckedVersion : checkedVersion;
         if (words[rowGroupIndex].length == 0) {
             return new Marks(null, viewCheckedVersion);
         }
