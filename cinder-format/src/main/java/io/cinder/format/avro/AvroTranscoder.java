@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Bytes;
 import io.cinder.core.json.JsonBuffer;
 import io.cinder.core.schema.DataType;
+import io.cinder.format.InputOptions;
 import io.cinder.format.InputPlan;
 import io.cinder.format.RecordSplitter;
 import io.cinder.format.value.InvalidValueException;
@@ -14,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +33,23 @@ public final class AvroTranscoder {
     private final ScalarReaders scalars;
     private final Map<String, DataType> typesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final IdentityHashMap<Schema, ValueReader> readersBySchema = new IdentityHashMap<>();
+
+    /// Apart from the others, because a recursive type also occurs where its fields are no columns.
+    private final IdentityHashMap<Schema, ValueReader> rowReadersBySchema = new IdentityHashMap<>();
+
+    private final boolean usesAliases;
     private @Nullable String invalidCause;
     private int recordStart;
     private int depth;
     private long writtenBytes;
 
     public AvroTranscoder(InputPlan plan) {
-        plan.getColumns().forEach(column -> typesByName.put(column.name(), column.type()));
+        InputOptions options = plan.getOptions();
+        // With paths, the name of a field says nothing about its column.
+        if (options.jsonPaths().isEmpty() && options.jsonRoot().steps().isEmpty()) {
+            plan.getColumns().forEach(column -> typesByName.put(column.name(), column.type()));
+        }
+        usesAliases = options.childTables().isEmpty();
         scalars = new ScalarReaders(
                 input, output, plan.getOptions().changes().debezium() != null, cause -> invalidCause = cause);
     }
@@ -65,7 +77,7 @@ public final class AvroTranscoder {
         invalidCause = null;
         boolean isValid = false;
         try {
-            getReader(schema).readValue();
+            rowReadersBySchema.computeIfAbsent(schema, this::createRowReader).readValue();
             checkRecordSize();
             if (invalidCause != null) {
                 throw new InvalidValueException(invalidCause);
@@ -92,16 +104,32 @@ public final class AvroTranscoder {
     private ValueReader getReader(Schema schema) {
         ValueReader reader = readersBySchema.get(schema);
         if (reader == null) {
-            reader = createReader(schema, /* isForDouble= */ false);
+            reader = createReader(schema, /* columnType= */ null);
             readersBySchema.put(schema, reader);
         }
         return reader;
     }
 
-    private ValueReader createReader(Schema schema, boolean isForDouble) {
+    private ValueReader createRowReader(Schema schema) {
+        return switch (schema.getType()) {
+            case RECORD -> new RecordReader(schema, /* isRow= */ true);
+            case UNION -> createUnionReader(schema, this::createRowReader);
+            default -> getReader(schema);
+        };
+    }
+
+    private ValueReader createUnionReader(Schema schema, Function<Schema, ValueReader> createBranchReader) {
+        ValueReader[] branches =
+                schema.getTypes().stream().map(createBranchReader).toArray(ValueReader[]::new);
+        return () -> branches[input.readIndex(branches.length)].readValue();
+    }
+
+    private ValueReader createReader(Schema schema, @Nullable DataType columnType) {
         return switch (schema.getType()) {
             case RECORD ->
-                isVariableScaleDecimal(schema) ? scalars::readVariableScaleDecimal : new RecordReader(schema);
+                isVariableScaleDecimal(schema)
+                        ? scalars::readVariableScaleDecimal
+                        : new RecordReader(schema, /* isRow= */ false);
             case ARRAY -> createItemsReader('[', getReader(schema.getElementType()), ']');
             case MAP -> {
                 ValueReader values = getReader(schema.getValueType());
@@ -114,19 +142,17 @@ public final class AvroTranscoder {
                         },
                         '}');
             }
-            case UNION -> {
-                ValueReader[] branches = schema.getTypes().stream()
-                        .map(branch -> getFieldReader(branch, isForDouble))
-                        .toArray(ValueReader[]::new);
-                yield () -> branches[input.readIndex(branches.length)].readValue();
-            }
-            default -> scalars.createReader(schema, isForDouble);
+            case UNION -> createUnionReader(schema, branch -> getFieldReader(branch, columnType));
+            default -> scalars.createReader(schema, columnType);
         };
     }
 
-    private ValueReader getFieldReader(Schema schema, boolean isForDouble) {
-        return isForDouble && (schema.isUnion() || schema.getType() == Schema.Type.FLOAT)
-                ? createReader(schema, /* isForDouble= */ true)
+    private ValueReader getFieldReader(Schema schema, @Nullable DataType columnType) {
+        return columnType != null
+                        && (schema.isUnion()
+                                || schema.getType() == Schema.Type.FLOAT
+                                || schema.getType() == Schema.Type.DOUBLE)
+                ? createReader(schema, columnType)
                 : getReader(schema);
     }
 
@@ -175,10 +201,13 @@ public final class AvroTranscoder {
 
     private final class RecordReader implements ValueReader {
         private final Schema schema;
+        private final boolean isRow;
         private byte[][] keys = {};
         private ValueReader @Nullable [] values;
 
-        RecordReader(Schema schema) {
+        /// @param isRow whether the fields are columns
+        RecordReader(Schema schema, boolean isRow) {
+            this.isRow = isRow;
             this.schema = schema;
         }
 
@@ -193,17 +222,15 @@ public final class AvroTranscoder {
             leaveValue('}');
         }
 
-        /// Only the fields of the outermost record are columns.
         private ValueReader[] resolveFields() {
             List<Schema.Field> fields = schema.getFields();
             keys = new byte[fields.size()][];
             values = new ValueReader[fields.size()];
             for (Schema.Field field : fields) {
-                String name = depth == 0 ? selectName(field) : field.name();
+                String name = isRow && usesAliases ? selectName(field) : field.name();
                 keys[field.pos()] = Bytes.concat(
                         (field.pos() == 0 ? "" : ",").getBytes(UTF_8), ScalarReaders.quoteText(name), new byte[] {':'});
-                values[field.pos()] =
-                        getFieldReader(field.schema(), depth == 0 && DataType.DOUBLE.equals(typesByName.get(name)));
+                values[field.pos()] = getFieldReader(field.schema(), isRow ? typesByName.get(name) : null);
             }
             return values;
         }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import io.cinder.core.json.JsonBuffer;
+import io.cinder.core.schema.DataType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /// Creates the readers of primitive and logical types. Not thread-safe, like its readers.
 ///
@@ -53,14 +55,22 @@ final class ScalarReaders {
         return Objects.requireNonNullElse(schema.getProp("logicalType"), connectName);
     }
 
-    /// @param isForDouble whether the value goes into a DOUBLE column, which holds a float exactly
-    ValueReader createReader(Schema schema, boolean isForDouble) {
+    /// @param columnType null if it is unknown; a change of width must not pass through the shortest text, which
+    ///     rounds
+    ValueReader createReader(Schema schema, @Nullable DataType columnType) {
+        boolean isForDouble = DataType.DOUBLE.equals(columnType);
+        boolean isForFloat = DataType.FLOAT.equals(columnType);
         return switch (schema.getType()) {
             case NULL -> output::appendNull;
             case BOOLEAN -> createBooleanReader();
             case INT, LONG -> createIntegerReader(schema);
             case FLOAT -> () -> text.appendFloatingPoint(input.getDecoder().readFloat(), !isForDouble);
-            case DOUBLE -> () -> text.appendFloatingPoint(input.getDecoder().readDouble(), false);
+            case DOUBLE ->
+                () -> {
+                    double value = input.getDecoder().readDouble();
+                    boolean isNarrowed = isForFloat && Float.isFinite((float) value);
+                    text.appendFloatingPoint(isNarrowed ? (float) value : value, isNarrowed);
+                };
             case STRING -> () -> readString(input.readLength());
             case BYTES, FIXED -> createBytesReader(schema);
             case ENUM -> createEnumReader(schema);
@@ -116,7 +126,10 @@ final class ScalarReaders {
             case "local-timestamp-millis", "io.debezium.time.Timestamp" -> createTimestampReader(3, false);
             case "local-timestamp-micros", "io.debezium.time.MicroTimestamp" -> createTimestampReader(6, false);
             case "local-timestamp-nanos", "io.debezium.time.NanoTimestamp" -> createTimestampReader(9, false);
-            default -> () -> text.appendInteger(input.getDecoder().readLong());
+            default ->
+                schema.getType() == Schema.Type.INT
+                        ? () -> text.appendInteger(input.getDecoder().readInt())
+                        : () -> text.appendInteger(input.getDecoder().readLong());
         };
     }
 

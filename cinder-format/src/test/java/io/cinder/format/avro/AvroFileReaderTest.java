@@ -18,6 +18,7 @@ import io.cinder.format.ParsedInput;
 import io.cinder.format.RejectedRow;
 import io.cinder.format.parquet.MemoryScratch;
 import io.cinder.format.parquet.RandomAccessInput;
+import io.cinder.format.value.InvalidValueException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -31,6 +32,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.avro.Schema;
 import org.apache.avro.file.CodecFactory;
@@ -98,6 +101,7 @@ class AvroFileReaderTest {
     void keepsFloatingPointValues() throws IOException {
         assertThat(loadValues("['null','float']", DataType.DOUBLE, 0.1f, Float.NaN, null, -0f))
                 .containsExactly((double) 0.1f, Double.NaN, null, -0.0);
+        assertThat(loadValues("'double'", DataType.FLOAT, 1 + 0x1p-24, 1e39)).containsExactly(1f, "rejected");
         assertThat(loadValues("'float'", DataType.ofDecimal(10, 2), 19.99f)).containsExactly(new BigDecimal("19.99"));
         assertThat(loadValues("'double'", DataType.BIGINT, 0x1p60, 0.5)).containsExactly(1L << 60, "rejected");
     }
@@ -166,6 +170,7 @@ class AvroFileReaderTest {
             'r'                             | 00                 | nests more than 128
             'string'                        | feffffff0f         | end within a value
             ['null','int']                  | 04                 | index=2
+            'int'                           | 808080808040       | Invalid int
             'boolean'                       | 02                 | has the byte 2
             """)
     void refusesRecordsWithoutAllocatingWhatTheyClaim(String type, String hexBytes, String expectedMessage) {
@@ -176,6 +181,38 @@ class AvroFileReaderTest {
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining(expectedMessage);
         assertThat(transcoder.getOutput().getLength()).isZero();
+    }
+
+    @Test
+    void refusesASchemaWithALongChainOfReferences() {
+        String text = IntStream.range(0, 2_000)
+                .mapToObj(index ->
+                        "{'name':'f%1$d','type':{'type':'record','name':'n%1$d','fields':[{'name':'a','type':['null','n%2$d']}]}}"
+                                .formatted(index, (index + 1) % 2_000))
+                .collect(Collectors.joining(",", "{'type':'record','name':'r','fields':[", "]}"));
+
+        assertThatThrownBy(() -> AvroSchemas.parseSchema(List.of(text.replace('\'', '"'))))
+                .isInstanceOf(InvalidValueException.class)
+                .hasMessageContaining("2001 named types");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            $      | {"c0":1,"next":{"units":2,"next":null}}
+            $.next | {"units":1,"next":{"units":2,"next":null}}
+            """)
+    void usesAliasesOnlyWhereNamesMatchColumns(String root, String expectedText) throws Exception {
+        var transcoder = new AvroTranscoder(InputPlan.create(
+                InputOptions.parse(Map.of("format", "avro", "json_root", root), InputDialect.NATIVE),
+                ParsedInput.createColumns(DataType.INT),
+                ZoneId.of("UTC")));
+        transcoder.setInput(new byte[] {2, 2, 4, 0}, 0, 4);
+
+        transcoder.appendRecord(
+                parseSchema(
+                        "{'type':'record','name':'r','fields':[{'name':'units','aliases':['c0'],'type':'int'},{'name':'next','type':['null','r']}]}"));
+
+        assertThat(transcoder.getOutput()).hasToString(expectedText);
     }
 
     private static List<@Nullable Object> loadValues(String type, DataType columnType, @Nullable Object... values)
