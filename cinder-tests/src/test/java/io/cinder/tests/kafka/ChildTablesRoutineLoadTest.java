@@ -52,6 +52,30 @@ class ChildTablesRoutineLoadTest extends RoutineLoadTestBase {
     }
 
     @Test
+    void continuesAfterARestoreOnceItsChildTablesAreStatedAgain() throws Exception {
+        try (TopicFixture topic = createJob()) {
+            topic.sendValues(0, List.of(Receipts.formatReceipt(1)));
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1);
+            topic.executeStatement("DROP VIEW receipts");
+            Receipts.backUpDatabase(cluster, topic.name);
+            topic.sendValues(0, List.of(Receipts.formatReceipt(2)));
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2);
+            List.of("events", "receipt_lines", "payments").forEach(table -> topic.executeStatement("DROP TABLE " + table));
+            cluster.runBackupJob(topic.name, "RESTORE SNAPSHOT early FROM " + topic.name);
+            topic.executeStatement("CREATE VIEW receipts AS SELECT * FROM events");
+
+            topic.executeStatement("RESUME ROUTINE LOAD FOR job");
+            assertThat(topic.waitUntilPaused()).contains("the job was restored");
+            assertThat(countRows(topic)).isEqualTo("1|2|1");
+
+            topic.executeStatement("ALTER ROUTINE LOAD FOR job PROPERTIES (%s)".formatted(Receipts.PROPERTIES));
+            topic.executeStatement("RESUME ROUTINE LOAD FOR job");
+            assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2);
+            assertThat(countRows(topic)).isEqualTo("2|5|2");
+        }
+    }
+
+    @Test
     void pausesWhenItsOwnerLosesAChildTable() throws Exception {
         try (TopicFixture topic = createJob()) {
             String user = "owner_of_" + topic.name;

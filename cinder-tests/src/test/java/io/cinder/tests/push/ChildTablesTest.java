@@ -90,6 +90,23 @@ class ChildTablesTest {
     }
 
     @Test
+    void staysOneLoadAfterARestore() {
+        pushReceipts("a", Receipts.formatReceipt(1), Map.of());
+        Receipts.backUpDatabase(cluster, database);
+        pushReceipts("b", Receipts.formatReceipt(2), Map.of());
+        List.of("receipts", "receipt_lines", "payments").forEach(table -> execute("DROP TABLE %s FORCE".formatted(table)));
+        cluster.runBackupJob(database, "RESTORE SNAPSHOT early FROM " + database);
+
+        assertThat(pushReceipts("a", Receipts.formatReceipt(1), Map.of()).duplicate()).isTrue();
+        assertThat(pushReceipts("b", Receipts.formatReceipt(2), Map.of()).duplicate()).isFalse();
+        assertThat(countRows()).isEqualTo("2|5|2");
+        // A restored key table has no history, so no table may lose its rows.
+        assertThatThrownBy(() -> execute("REVERT LOAD FROM " + database + " WHERE LABEL = 'a'"))
+                .hasMessageContaining("key table 'payments'");
+        assertThat(countRows()).isEqualTo("2|5|2");
+    }
+
+    @Test
     void rejectsADeletionThatHasElements() {
         execute("DROP TABLE receipts");
         execute("CREATE TABLE receipts (id BIGINT NOT NULL, day DATE, total INT) PRIMARY KEY (id)");
