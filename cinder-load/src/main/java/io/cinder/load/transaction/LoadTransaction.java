@@ -229,11 +229,7 @@ public final class LoadTransaction {
     }
 
     private void addTable(TableSnapshot table) {
-        routers.computeIfAbsent(table.descriptor().id(), _ -> {
-                    var router = new TabletRouter(context, id, table, registration);
-                    routers.values().stream().findFirst().ifPresent(router::shareNodes);
-                    return router;
-                })
+        routers.computeIfAbsent(table.descriptor().id(), _ -> new TabletRouter(context, id, table, registration))
                 .updateTable(table);
     }
 

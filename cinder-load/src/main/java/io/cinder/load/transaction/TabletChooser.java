@@ -36,7 +36,7 @@ final class TabletChooser {
     private final Predicate<NodeId> isHealthy;
     private final Map<PartitionId, TabletDescriptor> chosenTablets = new HashMap<>();
     private final Set<Integer> chosenIndexes = new LinkedHashSet<>();
-    private Set<NodeId> chosenNodeIds = new HashSet<>();
+    private final Set<NodeId> chosenNodeIds = new HashSet<>();
 
     private Predicate<NodeId> isAvoided;
 
@@ -63,11 +63,6 @@ final class TabletChooser {
         this.offsetSeed = transactionId.value();
         this.nodeCount = nodeCount;
         this.isHealthy = isHealthy;
-    }
-
-    /// Prefers the nodes that `other` chooses for another table of the transaction.
-    void shareNodes(TabletChooser other) {
-        chosenNodeIds = other.chosenNodeIds;
     }
 
     /// Makes the same choices as the other transactions that name this partition, while its tablet is healthy, even if
@@ -97,7 +92,7 @@ final class TabletChooser {
     ///
     /// @param versions see [LocalTablets#chooseIndex]
     void preferLocalTablet(PartitionDescriptor partition, long[] versions, LocalTablets local) {
-        if (chosenNodeIds.isEmpty()) {
+        if (chosenTablets.isEmpty()) {
             Window window = findWindow(partition);
             int[] indexes = new int[window.size()];
             Arrays.setAll(indexes, window::getIndex);

@@ -80,10 +80,6 @@ final class TabletRouter {
                 nodeId -> nodeId.equals(ownId) ? 1 : slowNodes.getShare(nodeId));
     }
 
-    void shareNodes(TabletRouter other) {
-        chooser.shareNodes(other.chooser);
-    }
-
     TableDescriptor getTable() {
         return table.descriptor();
     }
