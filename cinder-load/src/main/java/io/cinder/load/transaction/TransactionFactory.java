@@ -140,10 +140,18 @@ public final class TransactionFactory {
         return new LoadTransaction(context, transactionId, List.of(table), null, null);
     }
 
-    /// Runs `call` with the table that `request` names, and with a begin request for it.
+    /// Runs `call` with the table that `request` names, and with a begin request for it. It does not throw,
+    /// because a push calls it in a callback of the event loop, where an exception halts the process.
     <T> CompletableFuture<T> callWithTable(
             TransactionRequest request, BiFunction<TableDescriptor, BeginTransaction, CompletableFuture<T>> call) {
-        Catalog cached = metadata.getCachedCatalog();
+        return CompletableFuture.completedFuture(metadata.getCachedCatalog())
+                .thenCompose(cached -> callWithCachedTable(request, cached, call));
+    }
+
+    private <T> CompletableFuture<T> callWithCachedTable(
+            TransactionRequest request,
+            Catalog cached,
+            BiFunction<TableDescriptor, BeginTransaction, CompletableFuture<T>> call) {
         TableId tableId = request.tableId();
         if (tableId != null) {
             return cached.findTable(tableId)

@@ -60,7 +60,8 @@ class ChildTablesRoutineLoadTest extends RoutineLoadTestBase {
             Receipts.backUpDatabase(cluster, topic.name);
             topic.sendValues(0, List.of(Receipts.formatReceipt(2)));
             assertThat(topic.readIdsWhenCaughtUp()).containsExactly(1, 2);
-            List.of("events", "receipt_lines", "payments").forEach(table -> topic.executeStatement("DROP TABLE " + table));
+            List.of("events", "receipt_lines", "payments")
+                    .forEach(table -> topic.executeStatement("DROP TABLE " + table));
             cluster.runBackupJob(topic.name, "RESTORE SNAPSHOT early FROM " + topic.name);
             topic.executeStatement("CREATE VIEW receipts AS SELECT * FROM events");
 

@@ -94,11 +94,14 @@ class ChildTablesTest {
         pushReceipts("a", Receipts.formatReceipt(1), Map.of());
         Receipts.backUpDatabase(cluster, database);
         pushReceipts("b", Receipts.formatReceipt(2), Map.of());
-        List.of("receipts", "receipt_lines", "payments").forEach(table -> execute("DROP TABLE %s FORCE".formatted(table)));
+        List.of("receipts", "receipt_lines", "payments")
+                .forEach(table -> execute("DROP TABLE %s FORCE".formatted(table)));
         cluster.runBackupJob(database, "RESTORE SNAPSHOT early FROM " + database);
 
-        assertThat(pushReceipts("a", Receipts.formatReceipt(1), Map.of()).duplicate()).isTrue();
-        assertThat(pushReceipts("b", Receipts.formatReceipt(2), Map.of()).duplicate()).isFalse();
+        assertThat(pushReceipts("a", Receipts.formatReceipt(1), Map.of()).duplicate())
+                .isTrue();
+        assertThat(pushReceipts("b", Receipts.formatReceipt(2), Map.of()).duplicate())
+                .isFalse();
         assertThat(countRows()).isEqualTo("2|5|2");
         // A restored key table has no history, so no table may lose its rows.
         assertThatThrownBy(() -> execute("REVERT LOAD FROM " + database + " WHERE LABEL = 'a'"))
@@ -139,6 +142,21 @@ class ChildTablesTest {
         assertThat(client.sendSecondPhase(1, "commit", response.get("TxnId").asLong()))
                 .startsWith("Success");
         assertThat(countRows()).isEqualTo("1|3|1");
+    }
+
+    @Test
+    void refusesATableAsItsOwnChildWhenItsMetadataIsCached() {
+        for (String isTwoPhase : List.of("false", "true")) {
+            Map<String, String> headers = new HashMap<>(Receipts.OPTIONS);
+            headers.put("label", "valid");
+            String path = "/api/" + database + "/receipts/_stream_load";
+            cluster.sendRequest(0, new RawRequest("PUT", path, headers, UTF_8.encode(Receipts.formatReceipt(1))));
+            headers.putAll(Map.of("label", "a", "child-tables", "receipts=$.lines", "two-phase-commit", isTwoPhase));
+
+            assertThat(cluster.sendRequest(0, new RawRequest("PUT", path, headers, UTF_8.encode("{}")))
+                            .body())
+                    .contains("cannot be its own child table");
+        }
     }
 
     @Test

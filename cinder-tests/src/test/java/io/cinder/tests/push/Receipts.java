@@ -78,8 +78,15 @@ public final class Receipts {
 
     /// Creates the snapshot `early` in a new repository with the name of `database`.
     public static void backUpDatabase(TestCluster cluster, String database) {
-        cluster.getClient().executeStatement(database, "CREATE REPOSITORY %s WITH LOCAL ON LOCATION 'file://%s'"
-                .formatted(database, cluster.getLocalCluster().getImportDirectory().resolve(database)));
+        cluster.getClient()
+                .executeStatement(
+                        database,
+                        "CREATE REPOSITORY %s WITH LOCAL ON LOCATION 'file://%s'"
+                                .formatted(
+                                        database,
+                                        cluster.getLocalCluster()
+                                                .getImportDirectory()
+                                                .resolve(database)));
         cluster.runBackupJob(database, "BACKUP SNAPSHOT early TO " + database);
     }
 }
