@@ -34,4 +34,7 @@ encoding 10%. No method has over 3%: the time is in about 25 short copies for ea
 | Blocks of a file | `DataFileReader` | It bounds neither a block nor its decompressed size. | Read the framing here, with the codecs' libraries. |
 | The size of a Kafka batch | By its bytes | A NULL takes no byte, and its field's name any number. | A transaction ends when the text reaches two chunks. |
 
+Independent testing found four faults, all fixed in ea09ea49. A schema with 2,000 forward references overflowed the stack of the library's parser and ended the node, and one with
+backward references took quadratic time. Aliases also renamed fields that a path names, or that a recursive type nests. A double was rounded twice on its way into a FLOAT column.
+
 fastavro's files in all six codecs, and the records of confluent-kafka's `AvroSerializer`, loaded with equal values. The registry was a mock of the documented API, also behind TLS.
