@@ -128,6 +128,18 @@ final class ChangeLayout {
         return sequenceFieldName;
     }
 
+    /// Throws if expressions read a column that a partial update omits, whose stored value a load does not know.
+    void checkReadColumns(List<Column> readColumns) {
+        for (Column column : readColumns) {
+            OptionReader.checkOption(
+                    schema.findColumn(column.name())
+                            .filter(partialColumns::isOmitted)
+                            .isEmpty(),
+                    "An expression reads the column '%s', which the partial update omits; only UPDATE can read stored values"
+                            .formatted(column.name()));
+        }
+    }
+
     TableSchema createInputSchema() {
         List<Column> columns = new ArrayList<>();
         for (Column column : visibleColumns) {

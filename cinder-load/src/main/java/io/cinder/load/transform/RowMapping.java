@@ -65,6 +65,9 @@ public final class RowMapping {
         converter =
                 new FieldConverter(new ValueCaster(options.valueSyntax(), zone), options.format() == InputFormat.CSV);
         transformPlan = planner.createPlan(converter);
+        if (changeLayout != null) {
+            changeLayout.checkReadColumns(transformPlan.listFields(transformPlan.listExpressions().stream()));
+        }
         readsCurrentTime = planner.mentionsCurrentTime()
                 || CurrentTimeDefault.isUsedBy(schema)
                 || children.stream().anyMatch(child -> child.getMapping().readsCurrentTime());

@@ -140,6 +140,13 @@ public final class FileLoadExecutor implements StatementExecutor<FileLoadStateme
                     context.getListingMemory()::addBytes);
             files = plan.limitChangeTimes(source);
         }
+        OptionReader.checkOption(
+                overwrite == null
+                        || plan.inputOptions().stream()
+                                .noneMatch(options -> InputOptions.parse(options, InputDialect.NATIVE)
+                                        .changes()
+                                        .isPartial()),
+                "A partial update cannot have the property overwrite, which would discard the omitted columns");
         // The extension of a file can imply its format.
         plan.inputOptions().forEach(options -> JobOptions.checkEnabled(options, context));
         var spec = new FileLoadSpec(

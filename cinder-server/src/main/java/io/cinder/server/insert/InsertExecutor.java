@@ -138,8 +138,9 @@ public final class InsertExecutor implements StatementExecutor<InsertStatement> 
             ColumnOrder.checkConfirmed(table.definition(), /* hasOptionalFields= */ false);
         }
         List<Column> columns = resolveColumns(statement.columnNames(), schema);
-        boolean isPartial =
-                schema.isKeyTable() && context.getSession().getVariables().isPartialUpdate();
+        boolean isPartial = schema.isKeyTable()
+                && statement.target() == null
+                && context.getSession().getVariables().isPartialUpdate();
         if (!isPartial) {
             KeyTableRules.checkSequenceSupplied(schema, Lists.transform(columns, Column::name));
         }

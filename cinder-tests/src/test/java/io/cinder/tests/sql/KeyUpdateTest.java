@@ -97,6 +97,43 @@ class KeyUpdateTest {
         assertThat(query(SELECT_ALL)).containsExactly("1|c|7|x", "2|b|8|b", "3|d|0|d");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            id,units                 | where  | note = 'none'
+            id,units                 | delete | note = 'none'
+            id,x,units=length(note)  | where  | id > 0""")
+    void refusesExpressionsThatReadAnOmittedColumn(String columns, String option, String condition) {
+        database = cluster.createDatabase(STOCK, ROWS);
+        RawRequest request = RawRequest.ofPush(database, "stock", "partial", UTF_8.encode("1,7\n"))
+                .withHeader("columns", columns)
+                .withHeader("partial_columns", "true")
+                .withHeader("merge_type", option.equals("delete") ? "MERGE" : "APPEND")
+                .withHeader(option, condition);
+
+        assertThat(cluster.sendRequest(0, request).parseJson().toString())
+                .contains("the column 'note', which the partial update omits");
+        assertThat(query(SELECT_ALL)).containsExactly("1|a|1|x", "2|b|2|y");
+    }
+
+    @Test
+    void overwritesOnlyWithWholeRows() throws IOException, SQLException {
+        database = cluster.createDatabase(STOCK, ROWS);
+        Path file =
+                Files.writeString(cluster.getLocalCluster().getImportDirectory().resolve(database + ".csv"), "1,c\n");
+        try (Connection connection = JdbcDriver.MARIADB.connect(cluster, database);
+                Statement statement = connection.createStatement()) {
+            assertThatThrownBy(() -> statement.execute("""
+                            LOAD LABEL files (DATA INFILE ('file://%s') INTO TABLE stock (id, name))
+                            PROPERTIES ('partial_columns' = 'true', 'overwrite' = 'true')""".formatted(file)))
+                    .hasMessageContaining("A partial update cannot have the property overwrite");
+            statement.execute("SET enable_unique_key_partial_update = true");
+            assertThatThrownBy(() -> statement.execute("INSERT OVERWRITE stock (id, name) VALUES (1, 'c')"))
+                    .hasMessageContaining("units");
+        }
+
+        assertThat(query(SELECT_ALL)).containsExactly("1|a|1|x", "2|b|2|y");
+    }
+
     @Test
     void inheritsAgainAfterARevertAndKeepsValuesThroughRestoresAndPurges() throws IOException {
         database = cluster.createDatabase(STOCK, ROWS);
