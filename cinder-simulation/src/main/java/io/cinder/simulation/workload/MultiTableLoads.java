@@ -1,5 +1,6 @@
 package io.cinder.simulation.workload;
 
+import io.cinder.simulation.cluster.SimulatedNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cinder.core.error.CinderException;
@@ -65,8 +66,11 @@ final class MultiTableLoads {
     private final TableAdministrator administrator;
     private final String headerTable;
     private final String lineTable;
+    private final List<SimulatedNode> nodes;
 
-    MultiTableLoads(SimulatedCluster cluster, TableAdministrator administrator, String headerTable, String lineTable) {
+    /// @param nodes each request goes to a random one
+    MultiTableLoads(SimulatedCluster cluster, TableAdministrator administrator, String headerTable, String lineTable, List<SimulatedNode> nodes) {
+        this.nodes = nodes;
         this.cluster = cluster;
         this.administrator = administrator;
         this.headerTable = headerTable;
@@ -268,7 +272,7 @@ final class MultiTableLoads {
     }
 
     private <T> CompletableFuture<T> callNode(Function<NodeServices, CompletableFuture<T>> request) {
-        return Workload.callRandomNode(cluster, REQUEST_TIMEOUT, request, MultiTableLoads::isExpected)
+        return Workload.callRandomNode(cluster, nodes, REQUEST_TIMEOUT, request, MultiTableLoads::isExpected)
                 .thenApply(answer -> answer.orElseThrow(
                         () -> new CinderException(ErrorCode.TIMEOUT, "The request failed or timed out")));
     }

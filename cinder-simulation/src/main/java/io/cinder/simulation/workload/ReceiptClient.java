@@ -1,5 +1,6 @@
 package io.cinder.simulation.workload;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultiset;
@@ -49,7 +50,7 @@ final class ReceiptClient {
     private final RandomGenerator random;
     private final TableAdministrator.Table headers;
     private final TableAdministrator.Table lines;
-    private final MultiTableLoads loads;
+    private final TableAdministrator administrator;
 
     /// Those for which a `COMMIT` may have been sent.
     private final Map<Long, Payload> payloads = new HashMap<>();
@@ -63,8 +64,7 @@ final class ReceiptClient {
         this.random = cluster.getSimulation().getRandom();
         headers = cluster.getSimulation().await(administrator.createTable());
         lines = cluster.getSimulation().await(administrator.createTable());
-        loads = new MultiTableLoads(
-                cluster, administrator, headers.model().getName(), lines.model().getName());
+        this.administrator = administrator;
         // Labels are unique in the database, so each table has its own range of IDs.
         nextPayloadId = 1_000_000_000L * (1 + headers.id().value() % 1_000_003);
     }
@@ -87,9 +87,17 @@ final class ReceiptClient {
         Payload payload = createPayload();
         MultiTableLoads.Kind kind = cluster.drawElement(List.of(MultiTableLoads.Kind.values()));
         payloads.put(payload.id(), payload);
-        return repeatUntilCommitted(() -> loads.attemptLoad(kind, payload)
+        var isRetry = new AtomicBoolean();
+        return repeatUntilCommitted(() -> createLoads(isRetry.getAndSet(true)).attemptLoad(kind, payload)
                         .thenApply(answer -> answer.map(outcome -> checkOutcome(payload, outcome))))
                 .thenRun(() -> LOG.debug("Loaded {} with kind={}", payload, kind));
+    }
+
+    /// A retry sends all its requests to one node. With a random node for each, it would rarely avoid a paused one.
+    private MultiTableLoads createLoads(boolean isRetry) {
+        return new MultiTableLoads(
+                cluster, administrator, headers.model().getName(), lines.model().getName(),
+                isRetry ? List.of(cluster.drawElement(cluster.getNodes())) : cluster.getNodes());
     }
 
     private Payload createPayload() {

@@ -326,10 +326,20 @@ public final class Workload {
             Duration timeout,
             Function<NodeServices, CompletableFuture<T>> request,
             Predicate<CinderException> isExpected) {
+        return callRandomNode(cluster, cluster.getNodes(), timeout, request, isExpected);
+    }
+
+    /// Like the other overload, for one of `nodes`.
+    static <T> CompletableFuture<Optional<T>> callRandomNode(
+            SimulatedCluster cluster,
+            List<SimulatedNode> nodes,
+            Duration timeout,
+            Function<NodeServices, CompletableFuture<T>> request,
+            Predicate<CinderException> isExpected) {
         var result = new CompletableFuture<Optional<T>>();
         cluster.getClientScheduler().schedule(timeout, () -> result.complete(Optional.empty()));
         Futures.addCallback(
-                cluster.drawElement(cluster.getNodes()).submitRequest(request),
+                cluster.drawElement(nodes).submitRequest(request),
                 cluster.getClientScheduler(),
                 value -> result.complete(Optional.of(value)),
                 failure -> {
