@@ -89,6 +89,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Work leaves slow nodes; the median of a push; a leader's first term](slow-nodes.md)
 - [The CPU time of a 64 KB push](small-pushes.md)
 - [Cutting input at record boundaries](splitting-input.md)
+- [Child tables, and other loads into several tables](child-tables.md)
 - [A transaction is a list of table writes](table-writes.md)
 - [Parsing CSV and JSON](text-parser.md)
 - [Client-driven two-phase commit](two-phase-commit.md)

@@ -1,6 +1,5 @@
 package io.cinder.simulation.workload;
 
-import io.cinder.simulation.cluster.SimulatedNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cinder.core.error.CinderException;
@@ -34,6 +33,7 @@ import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.protocol.user.UserAccount;
 import io.cinder.server.NodeServices;
 import io.cinder.simulation.cluster.SimulatedCluster;
+import io.cinder.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +69,12 @@ final class MultiTableLoads {
     private final List<SimulatedNode> nodes;
 
     /// @param nodes each request goes to a random one
-    MultiTableLoads(SimulatedCluster cluster, TableAdministrator administrator, String headerTable, String lineTable, List<SimulatedNode> nodes) {
+    MultiTableLoads(
+            SimulatedCluster cluster,
+            TableAdministrator administrator,
+            String headerTable,
+            String lineTable,
+            List<SimulatedNode> nodes) {
         this.nodes = nodes;
         this.cluster = cluster;
         this.administrator = administrator;

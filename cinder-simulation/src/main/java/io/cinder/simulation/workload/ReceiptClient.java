@@ -1,6 +1,5 @@
 package io.cinder.simulation.workload;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultiset;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -88,7 +88,8 @@ final class ReceiptClient {
         MultiTableLoads.Kind kind = cluster.drawElement(List.of(MultiTableLoads.Kind.values()));
         payloads.put(payload.id(), payload);
         var isRetry = new AtomicBoolean();
-        return repeatUntilCommitted(() -> createLoads(isRetry.getAndSet(true)).attemptLoad(kind, payload)
+        return repeatUntilCommitted(() -> createLoads(isRetry.getAndSet(true))
+                        .attemptLoad(kind, payload)
                         .thenApply(answer -> answer.map(outcome -> checkOutcome(payload, outcome))))
                 .thenRun(() -> LOG.debug("Loaded {} with kind={}", payload, kind));
     }
@@ -96,7 +97,10 @@ final class ReceiptClient {
     /// A retry sends all its requests to one node. With a random node for each, it would rarely avoid a paused one.
     private MultiTableLoads createLoads(boolean isRetry) {
         return new MultiTableLoads(
-                cluster, administrator, headers.model().getName(), lines.model().getName(),
+                cluster,
+                administrator,
+                headers.model().getName(),
+                lines.model().getName(),
                 isRetry ? List.of(cluster.drawElement(cluster.getNodes())) : cluster.getNodes());
     }
 
