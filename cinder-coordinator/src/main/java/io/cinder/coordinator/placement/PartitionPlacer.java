@@ -10,9 +10,11 @@ import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.node.NodeRecord;
+import io.cinder.coordinator.node.NodeSpace;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.Values;
+import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.TableDefinition;
 import java.util.ArrayList;
@@ -39,9 +41,33 @@ public final class PartitionPlacer {
     private final Map<NodeId, NodeRecord> nodes;
     private final ToIntFunction<NodeId> totalReplicaCounts;
 
-    public PartitionPlacer(Collection<NodeRecord> nodes, ToIntFunction<NodeId> totalReplicaCounts) {
-        this.nodes = Maps.uniqueIndex(nodes, NodeRecord::getId);
+    public PartitionPlacer(Collection<NodeRecord> nodes, ToIntFunction<NodeId> totalReplicaCounts, int featureLevel) {
+        this.nodes = Maps.uniqueIndex(
+                Feature.RELATIVE_FULLNESS.isEnabled(featureLevel) ? ignoreCommonFullness(nodes) : nodes,
+                NodeRecord::getId);
         this.totalReplicaCounts = totalReplicaCounts;
+    }
+
+    /// Lets only a node with at most half of the median free space count as full. While a cluster fills evenly, its
+    /// last nodes below the limit would otherwise get a whole partition, and with it all loads.
+    private static List<NodeRecord> ignoreCommonFullness(Collection<NodeRecord> nodes) {
+        long[] freeBytes = nodes.stream()
+                .filter(node ->
+                        node.isAlive() && node.isActive() && node.space().isKnown())
+                .mapToLong(node -> node.space().usableBytes())
+                .sorted()
+                .toArray();
+        long medianBytes = freeBytes.length == 0 ? 0 : freeBytes[freeBytes.length / 2];
+        return nodes.stream()
+                .map(node -> node.space().isAlmostFull() && node.space().usableBytes() > medianBytes / 2
+                        ? new NodeRecord(
+                                node.descriptor(),
+                                node.startNonce(),
+                                node.changeIndex(),
+                                node.changeLogTimeMillis(),
+                                NodeSpace.UNKNOWN)
+                        : node)
+                .toList();
     }
 
     /// Returns the nodes of each bucket.

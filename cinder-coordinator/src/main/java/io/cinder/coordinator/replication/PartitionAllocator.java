@@ -210,7 +210,7 @@ public final class PartitionAllocator {
 
     private PartitionPlacer createPlacer() {
         return new PartitionPlacer(
-                nodes.getNodes(), nodeId -> tablets.getNodeTablets(nodeId).size());
+                nodes.getNodes(), nodeId -> tablets.getNodeTablets(nodeId).size(), store.getFeatureLevel());
     }
 
     /// Tells the holders of each tablet its placement and version.

@@ -80,6 +80,8 @@ public enum Feature {
     /// A limit of 1,000 active routine loads in place of 100.
     ROUTINE_LOAD_COUNT(FeatureLevel.LEVEL_4, "More than 100 routine loads"),
 
+    /// New tablets that avoid an almost full node only if it is much fuller than most others.
+    RELATIVE_FULLNESS(FeatureLevel.LEVEL_4, "This placement"),
     /// A repository's `drops/`, and `dropCount` in backup jobs, their tasks and their files.
     SNAPSHOT_DROPS(FeatureLevel.LEVEL_4, "DROP SNAPSHOT, or a backup into a repository that has had one,"),
 
