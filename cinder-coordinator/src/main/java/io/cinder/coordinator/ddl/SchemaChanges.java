@@ -198,8 +198,14 @@ public final class SchemaChanges {
         if (convertsValues && !stated.type().includesNumbers(current.type())) {
             throw new CinderException(
                     ErrorCode.UNSUPPORTED,
-                    "Cannot change column '%s' from %s to %s: the new type must be a string, integer, DECIMAL or DATETIME that holds all values of the old one"
-                            .formatted(current.name(), current.type(), stated.type()));
+                    "Cannot change column '%s' from %s to %s: %s"
+                            .formatted(
+                                    current.name(),
+                                    current.type(),
+                                    stated.type(),
+                                    current.type().isNested()
+                                            ? "an element can only get a wider type of the same kind and scale"
+                                            : "the new type must be a string, integer, DECIMAL or DATETIME that holds all values of the old one"));
         }
         boolean isNullable = widen.hasAttributes() ? stated.nullable() : current.nullable();
         String defaultValue = convertsValues && current.defaultValue() != null

@@ -189,6 +189,9 @@ final class ArrayFunctions {
         var element = new Expression.Reference(-1, array.type().getElementType());
         var equality = (Expression.Call) call.binder().bindCall("=", element, call.get(1));
         DataType type = NestedForms.findElementType(equality.arguments());
+        if (type.equals(DataType.JSON)) {
+            throw call.createError("CAST the quotient to a DECIMAL or DOUBLE type to search for it");
+        }
         Expression value = equality.arguments().stream()
                 .filter(operand -> operand.streamColumnIndexes().noneMatch(index -> index == element.columnIndex()))
                 .findFirst()

@@ -106,9 +106,13 @@ public final class NestedForms {
         return createCall("coalesce", DataType.JSON, convertToJson(value), new Constant("null", DataType.JSON));
     }
 
-    /// Returns the type of elements that have the values of `expressions`.
+    /// Returns the type of elements that have the values of `expressions`. Only JSON keeps an unbounded decimal as a
+    /// number with all its digits.
     public static DataType findElementType(List<Expression> expressions) {
         DataType type = Coercions.findCommonType(expressions);
+        if (TypeRules.isUnbounded(type)) {
+            return DataType.JSON;
+        }
         return TypeRules.isString(type) && !type.equals(TypeRules.NULL_TYPE) ? DataType.STRING : type;
     }
 

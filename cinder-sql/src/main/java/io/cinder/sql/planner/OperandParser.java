@@ -66,10 +66,12 @@ record OperandParser(TokenCursor tokens, ParseContext context, QueryParser queri
             case "(", "ROW" -> {
                 tokens.accept("ROW");
                 List<SqlNode> elements = parseParenthesized();
+                if (word.equals("ROW")) {
+                    yield SyntaxNodes.STRUCT_ROW.createCall(POSITION, elements);
+                }
                 yield elements.size() == 1
                         ? elements.getFirst()
-                        : (word.equals("ROW") ? SyntaxNodes.STRUCT_ROW : SqlStdOperatorTable.ROW)
-                                .createCall(POSITION, elements);
+                        : SqlStdOperatorTable.ROW.createCall(POSITION, elements);
             }
             default -> parseColumnOrCall();
         };

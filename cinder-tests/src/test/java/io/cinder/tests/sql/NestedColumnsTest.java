@@ -97,6 +97,24 @@ class NestedColumnsTest {
         assertRefused("INSERT INTO receipts (id, doc) SELECT 8, 'text'", "malformed JSON");
     }
 
+    @Test
+    void storesQuotientsAsNumbers() {
+        database = cluster.createDatabase(
+                "CREATE TABLE receipts (id INT, prices ARRAY<DECIMAL(38,2)>, doc JSON, line STRUCT<col1 DOUBLE>)",
+                "INSERT INTO receipts VALUES (3, [123456789012345678 / 100, 1], [3 / 2, NULL], ROW(1 / 4))",
+                "INSERT INTO receipts SELECT 4, [id / 4], map{'a': named_struct('b', id / 2)}, ROW(id) FROM receipts",
+                "INSERT INTO receipts (id, doc) SELECT 5, array_agg(id / 2) FROM receipts WHERE id = 3");
+
+        assertThat(query("SELECT * FROM receipts ORDER BY id"))
+                .containsExactly(
+                        "3|[1234567890123456.78,1.00]|[1.5,null]|{\"col1\":0.25}",
+                        "4|[0.75]|{\"a\":{\"b\":1.5}}|{\"col1\":3.0}",
+                        "5|null|[1.5]|null");
+        assertRefused("INSERT INTO receipts (prices) SELECT [1 / 3]", "rounding would change the value");
+        assertRefused("INSERT INTO receipts (doc) SELECT array_sort([20 / 2, 9])", "JSON");
+        assertRefused("INSERT INTO receipts (doc) SELECT array_contains([1.50], 3 / 2)", "CAST the quotient");
+    }
+
     @ParameterizedTest
     @EnumSource(JdbcDriver.class)
     void returnsJsonTextToEachDriver(JdbcDriver driver) throws SQLException {
