@@ -33,11 +33,13 @@ CPU-second of flat JSON, and at most 1.25 times the p99 of a push of the lines a
 | Rows per CPU-second, against one flat push for each table | 1.40, 1.41, 1.32 |
 | p99 with 2,000 receipts in a push, at 200 pushes a second | 1.22, 1.07, 1.19, 1.08, 0.95 |
 | p99 with 10 receipts in a push, at 2,000 pushes a second | 1.08, 1.38, 0.93, 0.16, 1.36 |
-| Median latency, in both cases | 1.08 to 1.14 |
+| The same, in 28 alternating rounds of 0.5 s | 1.36, 1.03, 1.21, 1.21, 1.15 |
+| Median latency, in all cases | 1.08 to 1.15 |
 
 The first row compares young JVMs, and the flat form has more bytes and twice the commits. At a fixed rate, nested pushes took about the same CPU time
-for a row as the lines alone. The p99 of small pushes follows stalls that hit either form, and two runs missed the target, with 28 against 21 ms.
-A sixth run, during which the host took the cores away, is left out.
+for a row as the lines alone. The p99 of small pushes follows stalls that hit either form, and three of ten runs missed the target, by at most 3 ms.
+Two runs are left out, in which the host withheld the cores and the median rose above 35 ms in both forms. Their ratios were 3.0 for large
+pushes, and 1.0 and 1.17 for small ones.
 
 - Encoding alone is slower than for flat input, because an array is scanned twice. Converting integer parent keys in bulk took a batch of 2,000
   receipts from 7.0 to 5.6 ms, against 4.2 ms for its flat rows.
