@@ -42,11 +42,6 @@ record CancellableUploads(FileUploads uploads, CancellableFileSource calls) impl
     }
 
     @Override
-    public boolean isUploadFile(String uri) {
-        return uploads.isUploadFile(uri);
-    }
-
-    @Override
     public boolean isUploadReachable(String uri) throws IOException {
         return calls.runCall(() -> uploads.isUploadReachable(uri));
     }

@@ -81,7 +81,6 @@ public interface FileSource extends AutoCloseable {
     /// Deletes a file durably, if it exists.
     void deleteFile(String uri) throws IOException;
 
-    /// Returns the uploads of a source that is not bound to a task.
     default FileUploads getUploads() {
         throw new UnsupportedOperationException("This source has no uploads");
     }

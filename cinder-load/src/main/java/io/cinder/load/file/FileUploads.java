@@ -24,9 +24,6 @@ public interface FileUploads {
     /// Creates or replaces the file atomically and durably.
     void publishUpload(String uri, String token) throws IOException;
 
-    /// Returns whether `uri` is where a listing shows the bytes of an unpublished upload.
-    boolean isUploadFile(String uri);
-
     /// Returns false if this process cannot publish a finished upload, because it sees another directory.
     boolean isUploadReachable(String uri) throws IOException;
 

@@ -58,11 +58,6 @@ record LocalUploads(LocalFileSource source) implements FileUploads {
     }
 
     @Override
-    public boolean isUploadFile(String uri) {
-        return uri.endsWith(SUFFIX) && uri.startsWith(PREFIX, uri.lastIndexOf('/') + 1);
-    }
-
-    @Override
     public boolean isUploadReachable(String uri) {
         return Files.exists(getUploadPath(source.parsePath(uri)));
     }

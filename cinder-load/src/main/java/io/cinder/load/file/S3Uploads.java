@@ -69,11 +69,6 @@ record S3Uploads(S3Client client) implements FileUploads {
     }
 
     @Override
-    public boolean isUploadFile(String uri) {
-        return false;
-    }
-
-    @Override
     public boolean isUploadReachable(String uri) {
         return true;
     }

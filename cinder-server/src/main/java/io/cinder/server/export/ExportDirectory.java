@@ -9,7 +9,9 @@ import io.cinder.load.file.FileUploads;
 import io.cinder.server.export.ExportRequest.UploadedFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,25 +26,32 @@ final class ExportDirectory implements AutoCloseable {
     private static final String MARKER_TEXT =
             "The export into this directory has not finished. If it has failed, delete the directory and repeat it.\n";
 
+    /// For discarding the uploads of a cancelled statement.
+    private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(5);
+
     private final ExportSpec spec;
+    private final BooleanSupplier isCancelled;
     private final FileSource source;
     private final FileUploads uploads;
     private final String markerToken;
     private boolean isComplete;
 
     /// Fails unless the directory is empty and writable.
-    ExportDirectory(ExportSpec spec, FileSource source) throws IOException {
+    ExportDirectory(ExportSpec spec, FileSource source, BooleanSupplier isCancelled) throws IOException {
         this.spec = spec;
+        this.isCancelled = isCancelled;
         this.source = source;
         uploads = source.getUploads();
-        checkEmpty();
-        markerToken = uploadText(spec.getMarkerUri(), MARKER_TEXT);
+        FileSource boundSource = spec.bindSource(source, isCancelled);
+        checkEmpty(boundSource);
+        markerToken = uploadText(boundSource.getUploads(), spec.getMarkerUri(), MARKER_TEXT);
     }
 
+    /// Ignores a cancellation, which would leave only some files published.
     void publishFiles(List<UploadedFile> files) throws IOException {
         uploads.publishUpload(spec.getMarkerUri(), markerToken);
         try {
-            checkEmpty();
+            checkEmpty(source);
         } catch (CinderException | IOException failure) {
             source.deleteFile(spec.getMarkerUri());
             throw failure;
@@ -51,16 +60,20 @@ final class ExportDirectory implements AutoCloseable {
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUEST_COUNT, this::publishFile))
                 .toList();
         source.deleteFile(spec.getMarkerUri());
-        String successUri = spec.directoryUri() + "_SUCCESS";
-        uploads.publishUpload(successUri, uploadText(successUri, ""));
+        uploads.publishUpload(spec.getSuccessUri(), uploadText(uploads, spec.getSuccessUri(), ""));
         isComplete = true;
     }
 
     /// Discards the uploads of failed parts. After a success, those of other exports can never be published either.
     @Override
     public void close() {
+        long startNanos = System.nanoTime();
+        FileSource boundSource = spec.bindSource(
+                source, () -> isCancelled.getAsBoolean() && System.nanoTime() - startNanos > CLEANUP_TIMEOUT.toNanos());
         try {
-            uploads.discardUploads(spec.directoryUri(), name -> isComplete || name.contains(spec.exportId()));
+            boundSource
+                    .getUploads()
+                    .discardUploads(spec.directoryUri(), name -> isComplete || name.contains(spec.exportId()));
         } catch (CinderException | IOException failure) {
             LOG.warn("Cannot discard the unpublished uploads in {}: {}", spec.directoryUri(), failure.toString());
         }
@@ -75,25 +88,26 @@ final class ExportDirectory implements AutoCloseable {
         }
     }
 
-    private String uploadText(String uri, String text) throws IOException {
+    private static String uploadText(FileUploads uploads, String uri, String text) throws IOException {
         try (FileUploads.Upload upload = uploads.startUpload(uri)) {
             upload.write(UTF_8.encode(text));
             return upload.finish();
         }
     }
 
-    private void checkEmpty() throws IOException {
-        source.visitFiles(spec.directoryUri() + "**", file -> {
-            // Consoles create an empty object for a directory.
-            if (file.uri().endsWith("/")
-                    || uploads.isUploadFile(file.uri())
-                    || file.uri().contains(spec.exportId())) {
-                return true;
-            }
-            throw new CinderException(
-                    ErrorCode.ALREADY_EXISTS,
-                    "An export needs an empty directory, but '%s' exists; choose another path, or delete its files"
-                            .formatted(file.uri()));
-        });
+    /// A wildcard skips hidden names: those of uploads, and `_SUCCESS`, which would mark an unfinished export as
+    /// complete.
+    private void checkEmpty(FileSource listedSource) throws IOException {
+        for (String pattern : List.of(spec.directoryUri() + "**", spec.getSuccessUri())) {
+            listedSource.visitFiles(pattern, file -> {
+                if (file.uri().contains(spec.exportId())) {
+                    return true;
+                }
+                throw new CinderException(
+                        ErrorCode.ALREADY_EXISTS,
+                        "An export needs an empty directory, but '%s' exists; choose another path, or delete its files"
+                                .formatted(file.uri()));
+            });
+        }
     }
 }

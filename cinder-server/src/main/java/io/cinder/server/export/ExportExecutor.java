@@ -9,6 +9,7 @@ import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.system.ThreadPriority;
 import io.cinder.format.parquet.ParquetWriter;
 import io.cinder.load.file.FileSource;
+import io.cinder.load.file.FileUploads;
 import io.cinder.protocol.fileload.SourceScope;
 import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.NodeDescriptor;
@@ -102,8 +103,10 @@ public final class ExportExecutor implements StatementExecutor<ExportStatement> 
         QueryResult result = queries.openResult(statement.query(), context, /* storesResult= */ false, Set.of());
         ParquetWriter.checkColumnNames(Lists.transform(result.getColumns(), ResultColumn::name));
         try (FileSource source = openSource(spec);
-                var directory = new ExportDirectory(spec, source)) {
-            var writer = new PartWriter(spec, source.getUploads(), 0, result.getColumns());
+                var directory = new ExportDirectory(spec, source, context::isCancelledOrTimedOut)) {
+            FileUploads uploads =
+                    spec.bindSource(source, context::isCancelledOrTimedOut).getUploads();
+            var writer = new PartWriter(spec, uploads, 0, result.getColumns());
             Optional<DivisibleResult> divisible = properties.isSingleFile() ? Optional.empty() : result.divideResult();
             List<UploadedFile> files = divisible.isPresent()
                     ? writeOnReplicas(spec, divisible.get(), context)
@@ -116,6 +119,7 @@ public final class ExportExecutor implements StatementExecutor<ExportStatement> 
                     "fileCount=%d sizeBytes=%d snapshot=%d"
                             .formatted(files.size(), sumBytes(files), result.getSnapshotIndex()));
         } catch (IOException | UncheckedIOException failure) {
+            context.checkNotCancelled();
             throw createWriteError(spec, failure);
         }
     }
@@ -175,14 +179,15 @@ public final class ExportExecutor implements StatementExecutor<ExportStatement> 
         ExportSpec spec = part.spec();
         try (FileSource source = openSource(spec);
                 QueryResult result = engine.executePart(part.rows(), part.user(), part.timeout(), cancellation)) {
-            if (!source.getUploads().isUploadReachable(spec.getMarkerUri())) {
+            FileUploads uploads =
+                    spec.bindSource(source, cancellation::isCancelled).getUploads();
+            if (!uploads.isUploadReachable(spec.getMarkerUri())) {
                 throw new CinderException(
                         ErrorCode.INVALID_ARGUMENT,
-                        "The nodes do not share the directory '%s'; mount it on all of them, or set single=true"
+                        "Another export has finished in the directory '%s', or the nodes do not share it; mount it on all of them, or set single=true"
                                 .formatted(spec.directoryUri()));
             }
-            return countBytes(
-                    new PartWriter(spec, source.getUploads(), part.partIndex(), result.getColumns()).writeRows(result));
+            return countBytes(new PartWriter(spec, uploads, part.partIndex(), result.getColumns()).writeRows(result));
         } catch (IOException failure) {
             throw createWriteError(spec, failure);
         }

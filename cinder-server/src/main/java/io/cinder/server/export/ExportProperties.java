@@ -37,6 +37,7 @@ record ExportProperties(
                 isLocal || path.matches("s3a?://[^/]+/[^/].*"),
                 "The property 'path' must name a directory as s3://bucket/directory/ or file:///directory/, but path='%s'"
                         .formatted(path));
+        checkOption(path.indexOf('\0') < 0, "The property 'path' must not have the character NUL");
         checkOption(WILDCARDS.matchesNoneOf(path), "The property 'path' must not have wildcards: " + path);
         checkOption(
                 !path.toLowerCase(Locale.ROOT).endsWith(".parquet"),

@@ -328,6 +328,11 @@ public final class StatementContext {
         }
     }
 
+    /// Returns whether [#checkNotCancelled] throws.
+    public boolean isCancelledOrTimedOut() {
+        return isCancelled() || getRemainingTime().isZero();
+    }
+
     /// Throws if the statement has been cancelled or has timed out.
     public void checkNotCancelled() {
         if (cancellation.isDone()) {

@@ -161,11 +161,6 @@ public final class SimulatedObjectStore {
         }
 
         @Override
-        public boolean isUploadFile(String uri) {
-            return false;
-        }
-
-        @Override
         public boolean isUploadReachable(String uri) {
             return true;
         }

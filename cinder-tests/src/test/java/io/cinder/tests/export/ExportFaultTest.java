@@ -2,17 +2,23 @@ package io.cinder.tests.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.tests.harness.S3Server;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tests.tiering.FaultyStore;
 import io.cinder.tools.cluster.LocalProcess;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
 import io.cinder.tools.support.Waits;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ExportFaultTest {
     private static final int ROW_COUNT = 100_000;
@@ -51,6 +57,46 @@ class ExportFaultTest {
             assertThat(ExportTest.listFileNames(directory))
                     .contains("_SUCCESS")
                     .noneMatch(name -> name.startsWith("incomplete"));
+        }
+    }
+
+    /// Without a cancellation, the S3 client waits 90 s for each request to a hung store.
+    @Test
+    void killFreesWritersThatWaitForHungStore(@TempDir Path storeDirectory) throws Exception {
+        try (FaultyStore store = new FaultyStore(storeDirectory);
+                TestCluster cluster = TestCluster.start();
+                ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+            String database = cluster.createDatabase(ExportTest.CREATE_SALES.replace("BUCKETS 8", "BUCKETS 128"));
+            ExportTest.pushSales(cluster, database, 1000);
+            for (boolean isSingleFile : List.of(true, false)) {
+                var isHung = new AtomicBoolean();
+                store.setFault(request -> {
+                    isHung.compareAndSet(false, request.contains("/part-"));
+                    return isHung.get() ? FaultyStore.Action.HANG : FaultyStore.Action.FORWARD;
+                });
+                String export =
+                        "INSERT INTO FILES ('format' = 'parquet', 'path' = 's3://cold/sales', 'single' = '%s', %s) SELECT * FROM sales"
+                                .formatted(isSingleFile, store.formatAccessProperties(S3Server.SECRET_KEY));
+                Future<RawResponse> response =
+                        clients.submit(() -> cluster.sendRequest(0, RawRequest.ofSql(database, export)));
+                Waits.waitUntil("a writer waits for the store", TestCluster.TIMEOUT, isHung::get);
+
+                String sessionId = cluster.queryRows(database, "SHOW FULL PROCESSLIST").stream()
+                        .filter(row -> row.contains("INSERT INTO FILES"))
+                        .map(row -> row.replaceFirst("(?s)\\D.*", ""))
+                        .findFirst()
+                        .orElseThrow();
+                cluster.getClient().executeStatement(database, "KILL QUERY " + sessionId);
+
+                assertThat(response.get(45, TimeUnit.SECONDS).body()).contains("QUERY_CANCELLED");
+                Path directory = cluster.getLocalCluster().getImportDirectory().resolve("single-" + isSingleFile);
+                cluster.sendRequest(
+                                0,
+                                RawRequest.ofSql(
+                                        database, ExportTest.formatExport(directory, "", "SELECT * FROM sales")))
+                        .requireSuccess("The next export");
+                store.clearFaults();
+            }
         }
     }
 }

@@ -159,6 +159,14 @@ class ExportTest {
                 .hasMessageContaining("needs an empty directory");
     }
 
+    @Test
+    void refusesDirectoryWithOnlySuccessFile() throws IOException {
+        Files.createFile(Files.createDirectories(directory).resolve("_SUCCESS"));
+
+        assertThatThrownBy(() -> runStatement(formatExport(directory, "", "SELECT id FROM sales")))
+                .hasMessageContaining("_SUCCESS' exists");
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',

@@ -34,8 +34,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /// An S3 server with the bucket `cold`, behind an HTTP relay that counts its requests and injects faults.
-final class FaultyStore implements Closeable {
-    enum Action {
+public final class FaultyStore implements Closeable {
+    public enum Action {
         FORWARD,
         /// Answers 503, as S3 does to slow a client down.
         THROTTLE,
@@ -60,31 +60,27 @@ final class FaultyStore implements Closeable {
     private volatile Function<String, Action> fault = _ -> Action.FORWARD;
     private volatile Duration latency = Duration.ZERO;
 
-    FaultyStore(Path directory) throws Exception {
+    public FaultyStore(Path directory) throws Exception {
         bucketDirectory = Files.createDirectories(directory.resolve("cold"));
         server = S3Server.start(directory);
         Thread.ofPlatform().daemon().start(this::acceptConnections);
     }
 
+    /// Returns the SQL properties that lead to the relay.
+    public String formatAccessProperties(String secretKey) {
+        Map<String, String> properties = new TreeMap<>(server.createProperties(secretKey));
+        properties.put("s3.endpoint", "http://127.0.0.1:" + listener.getLocalPort());
+        return "'%s'".formatted(Joiner.on("', '").withKeyValueSeparator("' = '").join(properties));
+    }
+
     /// Returns the statement that creates a resource under the root path `name`.
     String formatCreateResource(String name, String secretKey) {
-        Map<String, String> properties = new TreeMap<>(server.createProperties(secretKey));
-        properties.putAll(Map.of(
-                "type",
-                "s3",
-                "s3.bucket",
-                "cold",
-                "s3.root.path",
-                name,
-                "s3.endpoint",
-                "http://127.0.0.1:" + listener.getLocalPort()));
-        return "CREATE RESOURCE '%s' PROPERTIES ('%s')"
-                .formatted(
-                        name, Joiner.on("', '").withKeyValueSeparator("' = '").join(properties));
+        return "CREATE RESOURCE '%s' PROPERTIES ('type' = 's3', 's3.bucket' = 'cold', 's3.root.path' = '%<s', %s)"
+                .formatted(name, formatAccessProperties(secretKey));
     }
 
     /// @param newFault gets each request line, such as `GET /cold/key HTTP/1.1`, on that request's own thread
-    void setFault(Function<String, Action> newFault) {
+    public void setFault(Function<String, Action> newFault) {
         faultEnd = new CompletableFuture<>();
         fault = newFault;
     }
@@ -93,7 +89,7 @@ final class FaultyStore implements Closeable {
         latency = newLatency;
     }
 
-    void clearFaults() {
+    public void clearFaults() {
         fault = _ -> Action.FORWARD;
         latency = Duration.ZERO;
         faultEnd.complete(null);
