@@ -106,6 +106,49 @@ class ViewFlushTest {
     }
 
     @Test
+    void asksReplicaAgainThatIsStillRecoveringDelta() {
+        closeGeneration(0);
+        for (int attempt = 0; attempt < 6; attempt++) {
+            cluster.simulation.runFor(Duration.ofMillis(400));
+            listRequests(0).getLast().response().complete(new RunViewFlush.Response(new BitSet()));
+        }
+
+        assertThat(listRequests(0))
+                .hasSizeGreaterThan(3)
+                .allMatch(asked -> asked.request().baseRows() == null);
+    }
+
+    /// All versions of the second base tablet in the generation are a gap.
+    @Test
+    void scansOnlyBaseTabletsWithDeltasInGeneration() {
+        CommitTransaction whole = cluster.prepareLoad(table, "one-tablet", 0);
+        cluster.call(addDeltas(
+                CoordinatorFixture.acknowledgeBy(
+                        new CommitTransaction(
+                                whole.transactionId(),
+                                whole.tableId(),
+                                whole.label(),
+                                1,
+                                whole.fingerprint(),
+                                whole.counters(),
+                                whole.tablets().subList(0, 1),
+                                List.of()),
+                        cluster.nodes),
+                0));
+        cluster.commitLoad(table, "without-deltas", 0);
+        cluster.advanceSeconds(1);
+        cluster.nodes.forEach(ScriptedNode::restart);
+
+        cluster.advanceSeconds(2);
+
+        assertThat(requireNonNull(listRequests(0).getLast().request().baseRows())
+                        .repair()
+                        .versions())
+                .extracting(TabletVersionRanges::countVersions)
+                .containsExactly(1L);
+    }
+
+    @Test
     void asksOnlyOtherBufferWhileAttemptIsLate() {
         closeGeneration(0);
 

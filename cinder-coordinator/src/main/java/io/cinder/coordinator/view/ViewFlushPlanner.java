@@ -67,8 +67,14 @@ public final class ViewFlushPlanner implements LeaderTask {
     /// Memory bounds what a replica writes, however many base rows that stands for.
     private static final long MAX_COUNTED_ROW_COUNT = 16_000_000;
 
-    /// Reading the base rows takes this many times as long as writing a buffer.
-    private static final int BASE_ROWS_FACTOR = 2;
+    /// A flush from the base rows scans all of them for each bucket. It gets no hedge, and a generous timeout,
+    /// because each repetition on a busy cluster delays the others.
+    private static final Duration TIMEOUT_PER_BASE_ROW = Duration.ofNanos(200);
+
+    /// Each such flush reads on 16 nodes at a time. More of them would all end later, and starve the queries.
+    private static final int NODES_PER_BASE_ROWS_FLUSH = 24;
+
+    private static final int MIN_BASE_ROWS_FLUSH_LIMIT = 3;
 
     /// The timeout of an attempt is this many hedge delays.
     private static final int DELAYS_PER_TIMEOUT = 4;
@@ -173,6 +179,8 @@ public final class ViewFlushPlanner implements LeaderTask {
         Map<PartitionId, Long> endPositions = new HashMap<>();
         closed.forEach(buffered -> endPositions.put(buffered.partition.getId(), buffered.getOpenStart()));
         Multiset<NodeId> attemptCounts = HashMultiset.create();
+        long freeBaseRowsCount =
+                Math.max(MIN_BASE_ROWS_FLUSH_LIMIT, nodes.getNodes().size() / NODES_PER_BASE_ROWS_FLUSH);
         for (PartitionId partitionId : List.copyOf(flushes.keySet())) {
             Progress progress = requireNonNull(flushes.get(partitionId));
             boolean hasEnded = endPositions.getOrDefault(partitionId, -1L) != progress.endPosition;
@@ -186,6 +194,9 @@ public final class ViewFlushPlanner implements LeaderTask {
             if (hasEnded) {
                 flushes.remove(partitionId);
             }
+            freeBaseRowsCount -= progress.attempts.stream()
+                    .filter(attempt -> attempt.source().readsBaseRows())
+                    .count();
             progress.attempts.forEach(
                     attempt -> attemptCounts.add(attempt.node().getId()));
         }
@@ -211,10 +222,13 @@ public final class ViewFlushPlanner implements LeaderTask {
                             .ifPresent(source -> bucketsBySource
                                     .computeIfAbsent(source, _ -> new BitSet())
                                     .set(bucket)));
-            bucketsBySource.forEach((source, buckets) -> {
-                attemptCounts.add(source.nodeId());
-                startAttempt(buffered, progress, source, buckets);
-            });
+            for (Map.Entry<Source, BitSet> entry : bucketsBySource.entrySet()) {
+                Source source = entry.getKey();
+                if (!source.readsBaseRows() || freeBaseRowsCount-- > 0) {
+                    attemptCounts.add(source.nodeId());
+                    startAttempt(buffered, progress, source, entry.getValue());
+                }
+            }
         }
     }
 
@@ -266,13 +280,13 @@ public final class ViewFlushPlanner implements LeaderTask {
 
     private void startAttempt(ViewGenerations.Buffered buffered, Progress progress, Source source, BitSet buckets) {
         PartitionState partition = buffered.partition;
-        long rowCount = Math.min(
-                generations.estimateClosedRowCount(buffered) / partition.getBucketCount() * buckets.cardinality(),
-                MAX_COUNTED_ROW_COUNT);
-        Duration hedgeDelay = MIN_HEDGE_DELAY.plus(
-                DELAY_PER_ROW.multipliedBy(((source.readsBaseRows() ? BASE_ROWS_FACTOR : 1) * rowCount)
-                        << Math.min(progress.timeoutCount, MAX_TIMEOUT_DOUBLINGS)));
-        Duration timeout = hedgeDelay.multipliedBy(DELAYS_PER_TIMEOUT);
+        long rowCount = generations.estimateClosedRowCount(buffered) * buckets.cardinality();
+        int doublingCount = Math.min(progress.timeoutCount, MAX_TIMEOUT_DOUBLINGS);
+        Duration hedgeDelay = MIN_HEDGE_DELAY.plus(DELAY_PER_ROW.multipliedBy(
+                Math.min(rowCount / partition.getBucketCount(), MAX_COUNTED_ROW_COUNT) << doublingCount));
+        Duration timeout = hedgeDelay
+                .multipliedBy(DELAYS_PER_TIMEOUT)
+                .plus(TIMEOUT_PER_BASE_ROW.multipliedBy(source.readsBaseRows() ? rowCount : 0));
         var flush = new ViewFlush(
                 partition.getId(), ViewPartitions.getCoverage(partition).createSnapshot(progress.endPosition), buckets);
         var request = new RunViewFlush(
@@ -298,7 +312,10 @@ public final class ViewFlushPlanner implements LeaderTask {
                     request.view().getName());
         }
         var attempt = new Attempt(
-                source, nodes.getNode(source.nodeId()), flush, scheduler.getNanoTime() + hedgeDelay.toNanos());
+                source,
+                nodes.getNode(source.nodeId()),
+                flush,
+                scheduler.getNanoTime() + (source.readsBaseRows() ? timeout : hedgeDelay).toNanos());
         progress.attempts.add(attempt);
         Futures.addCallback(
                 rpc.call(attempt.node().descriptor().address(), request, timeout),

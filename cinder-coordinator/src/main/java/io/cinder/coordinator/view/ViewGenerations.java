@@ -190,7 +190,7 @@ public final class ViewGenerations implements ViewMaintenance {
         List<TabletVersionRanges> versions = buffered.flatMap(
                         found -> getLog(found).findBaseVersions(request.position()))
                 .orElseThrow(() -> new CinderException(
-                        ErrorCode.VERSION_NOT_AVAILABLE,
+                        ErrorCode.TRANSACTION_NOT_FOUND,
                         "The commit at position=%d of tabletId=%s is no longer known"
                                 .formatted(request.position(), request.tabletId())));
         return new DescribeViewCommit.Response(
@@ -258,6 +258,7 @@ public final class ViewGenerations implements ViewMaintenance {
                 versions.add(gap == null ? added : added.subtract(gap));
             }
         }
+        versions.removeIf(TabletVersionRanges::isEmpty);
         storeGenerations(buffered, new Closed(base.getVersionSum(), versions, open.startLogTimeMillis()), null);
         setUnflushedBuckets(buffered, open.buckets());
     }

@@ -6,7 +6,7 @@ import io.cinder.protocol.coordinator.LinearizableRead;
 import java.time.Duration;
 
 /// Asks which base rows a recent commit with deltas has added, for a replica that must compute its delta again. It
-/// fails with `VERSION_NOT_AVAILABLE` if the leader no longer knows.
+/// fails with `TRANSACTION_NOT_FOUND` if the leader no longer knows.
 
 @TypeId(1560)
 public record DescribeViewCommit(TabletId tabletId, long position, Duration timeout)

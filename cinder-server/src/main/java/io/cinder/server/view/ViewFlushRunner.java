@@ -2,10 +2,12 @@ package io.cinder.server.view;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.load.Loader;
 import io.cinder.protocol.node.SlowNodePolicy;
@@ -15,12 +17,15 @@ import io.cinder.protocol.view.CommitViewFlush;
 import io.cinder.protocol.view.RunViewFlush;
 import io.cinder.protocol.view.RunViewRepair;
 import io.cinder.protocol.view.ViewFlush;
+import io.cinder.query.plan.PlanNode;
+import io.cinder.query.routing.ScanTarget;
 import io.cinder.query.view.BackgroundScanner;
 import io.cinder.query.view.RepairScans;
 import io.cinder.storage.replica.ReplicaReader;
 import io.cinder.storage.view.BufferSnapshot;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -30,6 +35,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /// Runs the leader's [RunViewFlush] requests. It belongs to the event loop.
 public final class ViewFlushRunner {
@@ -38,6 +44,9 @@ public final class ViewFlushRunner {
 
     /// A flush frees the memory of views, so it takes this part of that, and never waits for the memory of loads.
     private static final int FLUSHES_PER_POOL = 16;
+
+    /// Of 240 base tablets, so many have about 20 MB of one bucket's rows.
+    private static final int TABLETS_PER_SCAN = 16;
 
     private final Map<ViewFlush, CompletableFuture<Empty>> cancellations = new HashMap<>();
     private final Loader loader;
@@ -93,12 +102,15 @@ public final class ViewFlushRunner {
         ViewFlush flush = request.flush();
         Map<Integer, BufferSnapshot> buffers = new TreeMap<>();
         var lostBuckets = new BitSet();
+        Scheduler scheduler = loader.node().environment().scheduler();
+        long deadlineNanos = scheduler.getNanoTime() + BUFFER_TIMEOUT.toNanos();
         List<CompletableFuture<Void>> openings = flush.buckets().stream()
                 .mapToObj(bucket -> replicas.openViewBuffer(
                                 request.partition().tablets().get(bucket).id(), flush.deltas(), BUFFER_TIMEOUT)
                         .thenAccept(buffer -> buffers.put(bucket, buffer))
                         .exceptionally(_ -> {
-                            lostBuckets.set(bucket);
+                            // A replica that is still recovering a delta is asked again.
+                            lostBuckets.set(bucket, scheduler.getNanoTime() - deadlineNanos < 0);
                             return null;
                         }))
                 .toList();
@@ -117,8 +129,7 @@ public final class ViewFlushRunner {
             // A write that waits for the majority of its tablet must not hold up those of others.
             lastWrite = CompletableFuture.anyOf(
                     write.handle((_, _) -> Empty.INSTANCE),
-                    lastWrite.thenCompose(_ -> Futures.completeAfter(
-                            loader.node().environment().scheduler(), SlowNodePolicy.TOLERATED_BULK_DELAY)));
+                    lastWrite.thenCompose(_ -> Futures.completeAfter(scheduler, SlowNodePolicy.TOLERATED_BULK_DELAY)));
             return write.thenApply(_ -> response);
         });
     }
@@ -135,13 +146,27 @@ public final class ViewFlushRunner {
                                 .submit(
                                         WorkClass.VIEW,
                                         () -> scans.findBucketFragment(bucket).orElseThrow())
-                                .thenCompose(fragment -> scanner.runScan(
+                                .thenCompose(fragment -> scanInGroups(
                                         fragment,
                                         scans.listTargets(),
                                         request.timeout(),
                                         batches -> writer.writeBatches(batches, bucket)
                                                 .thenApply(_ -> true))))
                 .thenApply(_ -> new RunViewFlush.Response(new BitSet()));
+    }
+
+    /// One scan of all tablets would exceed its buffer, discard that work, and start again with four tablets at a
+    /// time.
+    private CompletableFuture<?> scanInGroups(
+            PlanNode fragment,
+            List<ScanTarget> targets,
+            Duration timeout,
+            Function<List<ByteBuffer>, CompletableFuture<Boolean>> consumer) {
+        CompletableFuture<?> scanned = CompletableFuture.allOf();
+        for (List<ScanTarget> group : Lists.partition(targets, TABLETS_PER_SCAN)) {
+            scanned = scanned.thenCompose(_ -> scanner.runScan(fragment, group, timeout, consumer));
+        }
+        return scanned;
     }
 
     /// Writes the rows of `buckets` one after another, and commits them together.

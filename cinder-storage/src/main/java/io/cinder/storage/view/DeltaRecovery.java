@@ -14,12 +14,14 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,15 +34,23 @@ public final class DeltaRecovery {
     /// A delta that is missing for so long is neither in transit nor on a peer, as when its loader has failed.
     private static final Duration COMPUTATION_DELAY = Duration.ofMillis(500);
 
-    /// A delta that is still missing by then becomes a hole.
-    private static final Duration MISSING_TIMEOUT = Duration.ofSeconds(4);
+    /// A replica that lacks many deltas for so long has been away or is overloaded, and its peer has them.
+    private static final Duration FETCHING_TIMEOUT = Duration.ofSeconds(4);
 
+    /// When loaders fail, both replicas of many tablets lack the same few deltas. Each tablet that gives up reads
+    /// all base rows of its generation, which is thousands of times the work. This ends before the later deltas
+    /// expire.
+    private static final Duration COMPUTING_TIMEOUT = DeltaStore.PENDING_RETENTION.minusSeconds(5);
+
+    private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
 
-    /// A replica that lacks more deltas has been away, and a flush is then cheaper than the base rows.
-    private static final int MAX_COMPUTED_COUNT = 16;
+    /// Exceeds the commits that the loaders of a rack make in a second.
+    private static final int MAX_COMPUTED_COUNT = 128;
 
-    /// Likewise, for longer than its peers keep them.
+    private static final int MAX_RUNNING_COMPUTATION_COUNT = 4;
+
+    /// A replica that lacks more deltas has been away for longer than its peers keep them.
     private static final int MAX_FETCHED_COUNT = 2_000;
 
     private static final int MAX_FETCH_BYTES = 4 << 20;
@@ -54,14 +64,16 @@ public final class DeltaRecovery {
 
     private record Fetch(NodeId peerId, TabletId tabletId) {}
 
+    private record Computation(TabletId tabletId, long position) {}
+
     private final NodeContext context;
     private final Scheduler scheduler;
     private final DeltaStore deltas;
     private final Consumer<SendViewDeltas> receiver;
     private final Counter recoveredCount;
     private final Set<Fetch> runningFetches = new HashSet<>();
+    private final Set<Computation> runningComputations = new HashSet<>();
     private @Nullable BaseRows baseRows;
-    private boolean isComputing;
 
     DeltaRecovery(
             NodeContext context, DeltaStore deltas, Consumer<SendViewDeltas> receiver, PrometheusRegistry registry) {
@@ -84,21 +96,41 @@ public final class DeltaRecovery {
         baseRows = source;
     }
 
+    /// Returns whether a replica must give up the first of its missing deltas.
+    ///
+    /// @param needsComputation false if that delta is flushed, or cannot be computed
+    static boolean mustGiveUp(int missingCount, Duration missingTime, boolean needsComputation) {
+        Duration timeout =
+                needsComputation && missingCount <= MAX_COMPUTED_COUNT ? COMPUTING_TIMEOUT : FETCHING_TIMEOUT;
+        return missingCount > MAX_FETCHED_COUNT || missingTime.compareTo(timeout) >= 0;
+    }
+
     /// Starts the next attempts, or returns false if the replica must give up the first of `missing`.
-    boolean continueRecovery(TabletId tabletId, List<NodeId> peerIds, List<TabletBuffer.MissingDelta> missing) {
-        long missingNanos = scheduler.getNanoTime() - missing.getFirst().foundNanos();
-        if (missing.size() > MAX_FETCHED_COUNT || missingNanos >= MISSING_TIMEOUT.toNanos()) {
+    boolean continueRecovery(TabletBuffer buffer, List<NodeId> peerIds, List<TabletBuffer.MissingDelta> missing) {
+        ReadViewCommits.Commit first = missing.getFirst().commit();
+        boolean needsComputation =
+                first.position() > buffer.getFlushedPosition() && first.position() > buffer.uncomputablePosition;
+        if (mustGiveUp(missing.size(), getMissingTime(missing.getFirst()), needsComputation)) {
             return false;
         }
         var request = new FetchViewDeltas(
-                tabletId,
+                buffer.tabletId,
                 missing.stream().map(delta -> delta.commit().transactionId()).toList());
         peerIds.forEach(
                 peerId -> context.metadata().findCachedNode(peerId).ifPresent(peer -> fetchDeltas(peer, request)));
-        if (missingNanos >= COMPUTATION_DELAY.toNanos() && missing.size() <= MAX_COMPUTED_COUNT) {
-            computeDelta(tabletId, missing.getFirst().commit());
+        if (needsComputation && missing.size() <= MAX_COMPUTED_COUNT) {
+            List<TabletBuffer.MissingDelta> due = missing.stream()
+                    .filter(delta -> getMissingTime(delta).compareTo(COMPUTATION_DELAY) >= 0)
+                    .collect(Collectors.toCollection(ArrayList::new));
+            // All replicas would otherwise ask the same base tablet at once, and each pair compute the same delta.
+            Collections.shuffle(due, context.environment().random());
+            due.forEach(delta -> computeDelta(buffer, delta.commit()));
         }
         return true;
+    }
+
+    private Duration getMissingTime(TabletBuffer.MissingDelta delta) {
+        return Duration.ofNanos(scheduler.getNanoTime() - delta.foundNanos());
     }
 
     private void fetchDeltas(NodeDescriptor peer, FetchViewDeltas request) {
@@ -116,16 +148,19 @@ public final class DeltaRecovery {
         }
     }
 
-    private void computeDelta(TabletId tabletId, ReadViewCommits.Commit commit) {
-        if (isComputing || baseRows == null) {
+    private void computeDelta(TabletBuffer buffer, ReadViewCommits.Commit commit) {
+        TabletId tabletId = buffer.tabletId;
+        var computation = new Computation(tabletId, commit.position());
+        if (baseRows == null
+                || runningComputations.size() >= MAX_RUNNING_COMPUTATION_COUNT
+                || !runningComputations.add(computation)) {
             return;
         }
-        isComputing = true;
         Futures.addCallback(
-                baseRows.computeDelta(tabletId, commit.position(), MISSING_TIMEOUT),
+                baseRows.computeDelta(tabletId, commit.position(), SCAN_TIMEOUT),
                 scheduler,
                 rows -> {
-                    isComputing = false;
+                    runningComputations.remove(computation);
                     recoveredCount.labelValues("table").inc();
                     receiver.accept(new SendViewDeltas(
                             context.clusterEpoch(),
@@ -133,7 +168,10 @@ public final class DeltaRecovery {
                                     tabletId, commit.transactionId(), 0, /* isLast= */ true, rows))));
                 },
                 failure -> {
-                    isComputing = false;
+                    runningComputations.remove(computation);
+                    if (!failure.getCode().isRetryable()) {
+                        buffer.uncomputablePosition = Math.max(buffer.uncomputablePosition, commit.position());
+                    }
                     LOG.debug("Cannot compute a delta of tabletId={}: {}", tabletId, failure.getCode());
                 });
     }

@@ -25,8 +25,9 @@ import java.util.TreeMap;
 /// The deltas that a node has received: *pending* ones until their commit is known, and recent committed ones, for
 /// earlier snapshots and for peers. It belongs to the event loop.
 final class DeltaStore {
-    /// Leaves a loader as long again for its commit, and frees the deltas of aborted transactions.
-    private static final Duration PENDING_RETENTION = SendViewDeltas.MAX_COMMIT_DELAY.multipliedBy(2);
+    /// Leaves time for the commit and for the recovery of an earlier delta, and frees the deltas of aborted
+    /// transactions.
+    static final Duration PENDING_RETENTION = SendViewDeltas.MAX_COMMIT_DELAY.multipliedBy(3);
 
     /// G1 divides the heap into about this many regions, of at least 1 MiB.
     private static final int REGION_COUNT = 2048;

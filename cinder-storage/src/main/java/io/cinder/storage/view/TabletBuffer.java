@@ -34,6 +34,9 @@ final class TabletBuffer {
     final DeltaLayout layout;
     final HotKeyDetector hotKeys;
 
+    /// The last position whose delta cannot be computed from the base rows, or 0.
+    long uncomputablePosition;
+
     private final Scheduler scheduler;
     private final DeltaStore deltas;
     private final SummaryCache summaries;
@@ -69,6 +72,10 @@ final class TabletBuffer {
     /// Returns the position through which the replica knows the commits.
     long getKnownPosition() {
         return knownPosition;
+    }
+
+    long getFlushedPosition() {
+        return flushedPosition;
     }
 
     long getCompleteStart() {

@@ -216,7 +216,7 @@ public final class ViewBuffers {
                 .apply(buffer.tabletId)
                 .map(Assignment::peerNodeIds)
                 .orElse(List.of());
-        if (!recovery.continueRecovery(buffer.tabletId, peerIds, missing)) {
+        if (!recovery.continueRecovery(buffer, peerIds, missing)) {
             holeCount.labelValues("missing_delta").inc();
             buffer.discardThrough(missing.getFirst().commit().position());
         }
