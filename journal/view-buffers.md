@@ -26,14 +26,14 @@ second from any coordinator, or when a query needs it.
 
 - The *position* of a base partition is the sum of its tablet versions. Every snapshot has it, so snapshots did not change.
 - The deltas between two flushes are a *generation*. The coordinators store only its first base versions, and its last ones when it is closed.
-- A flush is one transaction, for which one replica of each tablet writes. If no replica of some tablet is complete, the whole generation
-  becomes gaps. If a removal was already subtracted from it, the partition is built again instead.
+- One replica of each tablet writes its flush. If neither is complete, that tablet's flush reads the base rows. Until 30c3baef, the whole
+  generation became gaps instead.
 - All values in memory are sums, so a query of another position adds or subtracts the deltas in between. Minima, maxima and sketches are
   therefore part of the key, and combine only after the flush.
 - A missed delta comes from the other replica, or after half a second from its base rows.
 
-In 80 seeds, the simulation had 3,827 flushes, 499 lost generations, 1,048 fetches and 1,392 computed deltas. It fails in most seeds if a delta is
-computed for the wrong bucket, and in 1 of 80 if a lost generation ignores its subtracted rows.
+Before 30c3baef, 80 seeds of the simulation had 3,827 flushes, 499 lost generations, 1,048 fetches and 1,392 computed deltas. Most seeds failed if a delta was
+computed for the wrong bucket, and 1 of 80 if a lost generation ignored its subtracted rows.
 
 ## Kernels
 
@@ -86,15 +86,68 @@ with over 10 MB/s, and loaders divide it among eight tablets by transaction. Div
 from that moment on. By transaction, each tablet has a share of every group, so the ranking over several days applies unchanged: each tablet returns
 twice the limit and a bound, and the result stands if every group that could be within the limit came from all of them.
 
+## Slow machines and lost buffers
+
+In the [second run](black-friday-rates.md), ten saturated machines caused most of the tail. Each event should also cost only what it has lost.
+
+| Event | Before | Since |
+|---|---|---|
+| A slow or silent replica | It kept buffering | It hands over to the third replica, which is complete from the next flush on |
+| Uneven load | 64 buckets, and 8 tablets for a hot key | 80 buckets on 240 nodes, and up to 32 tablets by the key's rate |
+| Both buffers of a tablet are lost | Gaps for all tablets | Only that tablet is flushed from the base rows |
+| A view cannot answer | Every query read the table | One query per node does, up to 200 million rows |
+| A revert or a `DELETE` | The consensus thread marked every view partition, and queries read the table | One marker, and queries wait for the repair |
+| SQL transactions, and two-phase loads with one write | Gaps | Deltas |
+
+Gaps per bucket were not built, because every snapshot would carry them. Neither were negative deltas in the removal's log entry: waiting needs no
+second way to repair, but it delays queries. A revert's repair among 140 million rows took 1.2 s, down from 4 s, once it skipped wholly reverted segments. Queries waited up to 2.4 s
+for a `DELETE`. A small repair now sends its rows to the cached rankings: at 200 queries a second, a revert caused 6 misses instead of 589.
+
+A rehearsal on 16 machines still collapsed. Flushes waited for the memory of loads, wrote one replica after another, and were hedged to the base rows.
+A suspected replica sent queries to the table, and a dead one was replaced only after 10 s. e023cc4b changed all five.
+
+## The cost of deltas
+
+| Three views, per base row | Before | After | Estimated roofline |
+|---|--:|--:|--:|
+| Bytes of deltas, now bit-packed by column (7ab0596c) | 15.05 | 6.27 | |
+| Aggregating and encoding | 110 to 165 ns | 110 to 130 ns | 25 to 30 ns |
+| Adding, per delta row | 100 to 120 ns | 80 to 105 ns | 55 ns |
+
+Those times are from a busy machine. Grouping without branches gained nothing on sorted rows, took twice as long on others, and was not kept.
+
+On a quiet machine with 12 nodes and 400 MB/s, three runs with views took 12.0, 12.5 and 12.8 ms of CPU time per MB at 1e5181b9, and 11.1, 12.2 and 11.7 at c6f8c007,
+without the compilers. Without views, they took 4.3 to 4.7. **That is 2.6 times, and the target is 1.5.** The p99 after the last byte was 1.02 to 1.21 times that without views.
+
+## A day's groups
+
+Three nodes on a shared machine held 460 stores by 120,000 products in 8 buckets: 55 million groups, a tenth of the main job's. Beside 750,000 rows a second,
+a ranking took 2.2 to 2.5 ms of CPU time, against a target of 2, and 11 to 14 ms at p99. One that missed its summary took about 50 ms. The view had 5 bytes per group,
+and the summaries 34 MB. All buffers together had 310 MB, and up to 730 MB while the groups were loaded. None was discarded.
+
+## The rack failure on 240 machines
+
+At 65d3a974, beside 667 pushes a second and 1 GB/s from Kafka, 4,490 of 4,495 rankings a second were answered, in 91 ms at p50 and 900 ms at p99. With the file load,
+4,322 were, in 140 and 3,177 ms. **After a rack was cut off, 2,626 were, and the cluster did not recover during the later faults or after them.** The coordinator's log of that
+period was truncated, so this sequence is partly inferred from metrics:
+
+1. Loaders in the rack had committed pushes whose deltas had not left them. Both replicas of about 33 tablets lacked the same few deltas.
+2. A replica computed one delta at a time, only if it lacked at most 16, and gave up after 4 s. They computed 355, and discarded 120 buffers.
+3. Each of those tablets then scanned all base rows of its generation, about 2 billion. Such a scan overflowed its buffer, started again, was hedged, and timed out. Query threads took 72 cores.
+4. A partition has one closed generation, so the intact tablets could not flush their next one, and ran out of memory too.
+
+The limits had assumed that computing is for one lost message, and that a flush is the cheap way out. For a few deltas, a flush from the base rows is thousands of times the work.
+Since 8e744464, a replica computes up to 128 deltas, four at a time and in random order, for 40 s. A flush from the base rows scans 16 tablets at a time, is not hedged,
+and has a timeout that grows with its rows. The cluster runs one per 24 nodes, or three. Unit tests cover those decisions; the failure itself was not reproduced on a small cluster.
+
 ## What remains
 
-1. **Losing one tablet's generation makes gaps for all tablets,** and at 5,000 queries a second, reading those is an overload. Gaps per bucket
-   would confine that. Their repair must reproduce how each transaction was spread.
-2. Any gap in the live partition disables its cached rankings, and its repair invalidates their summaries. Two-phase loads, SQL transactions,
-   file loads and loads with over 32 MB of deltas all leave gaps. Large repairs are paced, which was not measured.
-3. A key of 11 characters takes 13 of a row's 17.5 bytes. Codes for strings would about halve the traffic and the tables.
-4. Views with `MIN`, `MAX` or a sketch have no cached rankings, nor have queries that filter or omit further keys. The first design cached those.
-5. A query waits for one round trip to a coordinator. Its snapshot could carry the recent commits instead.
-6. After a restart of all nodes, the lost generation becomes gaps only about 6 s later, because replicas first wait for its deltas. If one replica
-   restarts while the other is paused, queries took up to 18 s.
-7. The placement ignores which replicas buffer, so in a cluster of two racks, both can be in one.
+1. **A partition has one closed generation,** so one tablet that cannot flush still fills the memory of the others. Each lost tablet also scans the base rows by itself,
+   where one scan could serve all.
+2. Queries that wait for a view occupy the concurrency limit of narrow queries. After the leader was killed on 240 machines, that limit refused 40% of the rankings for a while. The cause was not traced.
+3. Any gap in the live partition disables its cached rankings. File loads, two-phase loads with several writes and loads with over 32 MB of deltas leave gaps.
+   The share of their repair in the file load's effect on queries was not measured.
+4. A new partition inherits neither the spread keys nor the handovers of the previous one.
+5. Views with `MIN`, `MAX` or a sketch have no cached rankings, nor have queries that filter or omit further keys. The first design cached those.
+6. A query waits for one round trip to a coordinator. Its snapshot could carry the recent commits instead.
+7. With one replica paused and the other restarting, three nodes on an overloaded machine took 21 s to recover.
