@@ -98,6 +98,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Storage
 
 - [Rewriting finished partitions by bucket](bucket-rewrite.md)
+- [Tiering](tiering.md)
 - [Compaction: what to merge, and on which replica](compaction.md)
 - [Delete vectors](delete-vectors.md)
 - [The merge kernel](merge-kernel.md)

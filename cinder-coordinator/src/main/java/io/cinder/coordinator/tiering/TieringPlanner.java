@@ -51,6 +51,9 @@ public final class TieringPlanner implements LeaderTask {
     private final Set<NodeId> busyNodeIds = new HashSet<>();
     private final Map<TabletId, Long> fileIdsByTablet = new HashMap<>();
 
+    /// Their last move has failed, possibly on a damaged file, so their next one replaces none.
+    private final Set<TabletId> failedTabletIds = new HashSet<>();
+
     public TieringPlanner(LeaderContext term, TieringCommands state, UsageTracker usage) {
         this.term = term;
         this.state = state;
@@ -131,6 +134,7 @@ public final class TieringPlanner implements LeaderTask {
         long sizeBytes = Math.max(MIN_MOVE_BYTES, usage.getUsage(tablet).sizeBytes());
         int startIndex = ranges.size();
         while (startIndex > 0
+                && !failedTabletIds.contains(tablet.getId())
                 && ranges.get(startIndex - 1).resourceId() == policy.resourceId()
                 && ranges.get(startIndex - 1).sizeBytes() <= Math.min(2 * sizeBytes, MAX_REPLACED_BYTES)) {
             sizeBytes += ranges.get(--startIndex).sizeBytes();
@@ -189,7 +193,12 @@ public final class TieringPlanner implements LeaderTask {
                         .thenCompose(result -> term.batcher()
                                 .submitCommand(
                                         new TieringCommands.CommitFile(file.fileId(), task.replacedRanges(), result)))
-                        .whenComplete((_, _) -> {
+                        .whenComplete((_, failure) -> {
+                            if (failure == null) {
+                                failedTabletIds.remove(tabletId);
+                            } else if (!task.replacedRanges().isEmpty()) {
+                                failedTabletIds.add(tabletId);
+                            }
                             busyNodeIds.remove(writer.getId());
                             fileIdsByTablet.remove(tabletId);
                         }),

@@ -53,19 +53,16 @@ public final class LeaderWorkScenario implements Callable<List<String>> {
     private static final int TOPIC_PARTITION_COUNT = 1_000;
 
     enum Size {
-        TEST(25, 15, 10_000),
-        /// It also moves all tablets to an object store, and finishes their backup.
-        BENCHMARK(100, 76, TABLET_COUNT);
+        TEST(25, 15),
+        /// The restored copy of these days has about 100,000 tablets.
+        BENCHMARK(100, 76);
 
         /// How far the rebuild gets before the lost rack returns.
         final int rebuiltPercent;
 
         final int backupDayCount;
 
-        final int remoteTabletCount;
-
-        Size(int rebuiltPercent, int backupDayCount, int remoteTabletCount) {
-            this.remoteTabletCount = remoteTabletCount;
+        Size(int rebuiltPercent, int backupDayCount) {
             this.rebuiltPercent = rebuiltPercent;
             this.backupDayCount = backupDayCount;
         }
@@ -73,19 +70,16 @@ public final class LeaderWorkScenario implements Callable<List<String>> {
 
     private final TaskMeter meter = new TaskMeter();
     private final Size size;
-    private final Consumer<String> measureRestart;
     private final LargeCluster cluster;
     private final MetadataClient metadata;
     private final LargeTable sales;
     private final List<EmptyNode> rack;
 
     public LeaderWorkScenario() {
-        this(InMemoryStore::new, Size.TEST, _ -> {});
+        this(InMemoryStore::new, Size.TEST);
     }
 
-    /// @param measureRestart gets a name for the state, before and after the move to an object store
-    LeaderWorkScenario(Function<Disk, KeyValueStore> storeFactory, Size size, Consumer<String> measureRestart) {
-        this.measureRestart = measureRestart;
+    LeaderWorkScenario(Function<Disk, KeyValueStore> storeFactory, Size size) {
         this.size = size;
         cluster = new LargeCluster(meter, storeFactory);
         EmptyNode reader = cluster.nodes.getLast();
@@ -105,15 +99,8 @@ public final class LeaderWorkScenario implements Callable<List<String>> {
                 "further days",
                 () -> IntStream.range(size.backupDayCount, DAY_COUNT).forEach(_ -> sales.addDay()));
         var tiering = new TieringPhases(cluster, sales);
-        measureRestart.accept("local");
-        meter.measurePhase("tiering", () -> tiering.moveTablets(size.remoteTabletCount));
-        measureRestart.accept("remote");
-        meter.measurePhase("backup of all days", () -> {
-            backups.startBackup(TABLET_COUNT);
-            if (size == Size.BENCHMARK) {
-                assertThat(backups.finishBackup()).isEqualTo(TABLET_COUNT);
-            }
-        });
+        meter.measurePhase("tiering", () -> tiering.moveTablets(10_000));
+        meter.measurePhase("backup of all days", () -> backups.startBackup(TABLET_COUNT));
         meter.measurePhase("new leader", this::startTerm);
         meter.measurePhase("first snapshots", this::readFirstSnapshots);
         meter.measurePhase("wide commits", this::commitWideLoads);
@@ -127,6 +114,21 @@ public final class LeaderWorkScenario implements Callable<List<String>> {
         meter.measurePhase("expiry", this::expirePartitions);
         meter.measurePhase("truncate and purge", this::truncateTable);
         meter.measurePhase("deletion of remote files", tiering::waitUntilDeleted);
+        return meter.listViolations();
+    }
+
+    /// Moves all days to an object store, and backs them up.
+    ///
+    /// @param measureRestart gets a name for the state, before and after the move
+    List<String> moveAllDays(Consumer<String> measureRestart) {
+        var backups = new BackupPhases(cluster, sales);
+        sales.addDay();
+        backups.backUpTable();
+        meter.measurePhase("all days", () -> IntStream.range(1, DAY_COUNT).forEach(_ -> sales.addDay()));
+        measureRestart.accept("local");
+        meter.measurePhase("tiering", () -> new TieringPhases(cluster, sales).moveTablets(TABLET_COUNT));
+        measureRestart.accept("remote");
+        meter.measurePhase("backup", () -> assertThat(backups.finishBackup()).isEqualTo(TABLET_COUNT));
         return meter.listViolations();
     }
 

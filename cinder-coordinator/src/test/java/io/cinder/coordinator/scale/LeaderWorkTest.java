@@ -41,11 +41,18 @@ class LeaderWorkTest {
     void measuresTaskTimes(@TempDir Path directory) {
         try (var store = new RocksDbStore(directory)) {
             store.restoreCheckpoint(null);
-            assertThat(new LeaderWorkScenario(
-                                    _ -> store,
-                                    LeaderWorkScenario.Size.BENCHMARK,
-                                    name -> measureRestart(store, directory, name))
-                            .call())
+            assertThat(new LeaderWorkScenario(_ -> store, LeaderWorkScenario.Size.BENCHMARK).call())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "cinder.benchmark", matches = ".*", disabledReason = "Needs -Dcinder.benchmark")
+    void measuresRemoteTablets(@TempDir Path directory) {
+        try (var store = new RocksDbStore(directory)) {
+            store.restoreCheckpoint(null);
+            var scenario = new LeaderWorkScenario(_ -> store, LeaderWorkScenario.Size.BENCHMARK);
+            assertThat(scenario.moveAllDays(name -> measureRestart(store, directory, name)))
                     .isEmpty();
         }
     }

@@ -113,10 +113,17 @@ public record SnapshotDropper(RepositoryFiles files, Runnable checkActive) {
     private void visitManifests(List<String> snapshotNames, Consumer<SnapshotManifest> visitor) {
         for (String name : snapshotNames) {
             checkActive.run();
-            visitor.accept(files.findManifest(name)
-                    .orElseThrow(() -> new CinderException(
-                            ErrorCode.SOURCE_UNAVAILABLE,
-                            "Snapshot '%s' has disappeared during the drop; repeat it".formatted(name))));
+            try {
+                visitor.accept(files.findManifest(name)
+                        .orElseThrow(() -> new CinderException(
+                                ErrorCode.SOURCE_UNAVAILABLE, "It has disappeared during the drop; repeat that")));
+            } catch (CinderException failure) {
+                checkActive.run();
+                throw new CinderException(
+                        failure.getCode(),
+                        "Cannot read snapshot '%s'. %s".formatted(name, failure.getMessage()),
+                        failure);
+            }
         }
     }
 

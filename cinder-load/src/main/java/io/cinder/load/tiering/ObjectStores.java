@@ -42,7 +42,7 @@ public final class ObjectStores implements RemoteStores {
     /// With the retries of a throttled request. A large one gets a further second for each MiB.
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
     private static final class Store {
         final StorageResource resource;
@@ -156,6 +156,8 @@ public final class ObjectStores implements RemoteStores {
     public void readRange(RemoteRange file, long offset, ByteBuffer target) {
         // The reads that were queued when the outage began would otherwise each wait as long as the first.
         Duration timeout = getStore(file).isFailing ? PROBE_TIMEOUT : READ_TIMEOUT;
+        // A purge or a backup checks no store, and only the slow probe may succeed.
+        var _ = checkStore(file);
         sendRead(file, timeout.plusSeconds(target.remaining() >> 20), objects -> objects.readRange(offset, target));
         readBytes.inc(target.remaining());
     }
@@ -176,6 +178,8 @@ public final class ObjectStores implements RemoteStores {
 
     private void sendRead(RemoteRange file, Duration timeout, Read read) {
         Store store = getStore(file);
+        // The first client of a process loads many classes, which says nothing about the store.
+        var _ = store.source.get();
         long startNanos = scheduler.getNanoTime();
         long initialSuccessCount = store.successCount.get();
         RemoteObjects objects = openObjects(file, () -> scheduler.getNanoTime() - startNanos > timeout.toNanos());

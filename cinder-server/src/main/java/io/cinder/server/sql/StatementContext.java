@@ -290,7 +290,7 @@ public final class StatementContext {
         cancellation.complete(reason);
     }
 
-    boolean isCancelled() {
+    public boolean isCancelled() {
         return cancellation.isDone();
     }
 

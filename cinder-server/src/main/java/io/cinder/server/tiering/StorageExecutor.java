@@ -145,7 +145,8 @@ public record StorageExecutor(FileSource.Factory sources, PropertyCipher cipher)
         long startNanos = System.nanoTime();
         String uri = resource.location() + MARKER_NAME;
         try (FileSource source = sources.openSource(resource.properties())
-                .bindToTask(new TaskActivity(() -> System.nanoTime() - startNanos > CHECK_TIMEOUT.toNanos()))) {
+                .bindToTask(new TaskActivity(
+                        () -> context.isCancelled() || System.nanoTime() - startNanos > CHECK_TIMEOUT.toNanos()))) {
             if (source.listFiles(uri, 1).isEmpty() && !isNew) {
                 throw new CinderException(
                         ErrorCode.INVALID_ARGUMENT,
@@ -157,6 +158,7 @@ public record StorageExecutor(FileSource.Factory sources, PropertyCipher cipher)
             source.readRange(new SourceFile(uri, contents.length, ""), 0, ByteBuffer.allocate(contents.length));
             source.getUploads().discardUploads(resource.location() + "/", _ -> false);
         } catch (IOException failure) {
+            context.checkNotCancelled();
             throw new CinderException(
                     ErrorCode.SOURCE_UNAVAILABLE,
                     "Cannot access '%s': %s"

@@ -237,6 +237,8 @@ class TieringTest {
         database.waitForError(query, "CORRUPT_DATA");
         Files.delete(object);
         database.waitForError(query, "an object is missing");
+        database.pushBatches(1, 100);
+        database.waitUntilMoved();
         Files.write(object, contents);
         database.compareTables();
     }
