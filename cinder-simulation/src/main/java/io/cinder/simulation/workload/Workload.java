@@ -98,8 +98,7 @@ public final class Workload {
                 : Optional.empty();
         this.usesTwoPhases = random.nextInt(3) == 0;
         this.fileLoads = random.nextInt(3) == 0 ? Optional.of(new FileLoadClient(cluster)) : Optional.empty();
-        this.loadsSeveralTables = cluster.getSimulation().getSeed() >= FIRST_MULTI_TABLE_SEED
-                && !isKeyChangeSeed(cluster.getSimulation().getSeed());
+        this.loadsSeveralTables = cluster.getSimulation().getSeed() >= FIRST_MULTI_TABLE_SEED;
         this.topic = random.nextInt(loadsSeveralTables ? 2 : 4) == 0
                 ? Optional.of(RoutineLoadClient.connectNodes(cluster, loadsSeveralTables))
                 : Optional.empty();
