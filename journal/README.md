@@ -33,6 +33,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Loads, deletes and column changes of key tables](key-table-loads.md)
 - [Partial updates and UPDATE](partial-updates.md)
 - [Splits of key tablets](key-splits.md)
+- [Key tables against their peers, and the cost of many buckets](key-comparison.md)
 - [Materialized views](materialized-views.md)
 - [Merges that combine rows](merge-rule.md)
 - [View deltas in memory](view-buffers.md)
