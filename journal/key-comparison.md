@@ -34,7 +34,7 @@ With 4 million uniform keys and pushes of 10,000 changes:
 | The same with scans | 6.8 µs | 15.8 µs |
 | Scan p50 | 85 ms | 436 ms |
 
-An `UPDATE` of a million rows took 0.8 s, and one by key 140 ms.
+An `UPDATE` of a million rows took 0.8 s, and one by key 140 ms, when it still wrote partial rows.
 
 ## What a landing tablet could gain
 

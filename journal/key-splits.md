@@ -55,4 +55,5 @@ split copied the rows that the previous one had hidden. Three changes followed:
 
 - A table with partitions is not split. A file load needs one bucket count for all partitions, so all would have to double for the largest.
 - All tablets double together. One hot value of the hash columns still makes one large tablet.
+- File loads that overlap without a pause keep a split from ending.
 - A started split cannot be cancelled, and binding records stay until its copy has ended.

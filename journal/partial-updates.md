@@ -51,6 +51,10 @@ That fails for a concurrent change that has itself built on the old row: it woul
 | Fail if the tablet has changed | It never succeeds on a mirrored table. |
 | **Fail, and run again, if a partial update, `UPDATE` or `DELETE` has changed the tablet** | A long statement starves beside frequent partial updates. |
 
+It first wrote partial rows. An independent test then updated 3,000 rows of 60 KB, whose strings exceeded the memory for completion, so the
+column could not be read until a revert. After an update of 3 million rows, two sums took 57 CPU-seconds instead of 1.3. The statement reads
+its rows anyway, so it now writes them whole. Partial loads still have both problems: each of their row groups decodes its donors' chunks again.
+
 ## Deleted keys and purges
 
 A purge leaves the key of a tombstone. It could go only once no replica has an earlier row of that key, which is after the purge, so it would

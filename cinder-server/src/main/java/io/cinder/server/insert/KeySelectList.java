@@ -27,8 +27,9 @@ record KeySelectList(List<Column> columns, List<String> expressions) {
         schema.sortColumnIds().forEach(id -> addStored.accept(schema.columns().get(schema.getColumnIndex(id))));
         schema.findSequenceColumn().ifPresent(addStored);
         Optional<Column> assignedSequence = schema.findSequenceColumn().filter(assigned::containsKey);
-        if (assignedSequence.isPresent()) {
-            // The row may outrank a change that commits meanwhile, and must not inherit from that.
+        if (!assigned.isEmpty()) {
+            // A partial row would leave the cost of the other columns to later reads. With a higher sequence value, it
+            // would also inherit from a change that commits meanwhile.
             schema.getVisibleColumns().forEach(addStored);
         }
         items.putAll(assigned);

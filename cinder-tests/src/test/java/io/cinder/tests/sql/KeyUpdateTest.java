@@ -199,6 +199,15 @@ class KeyUpdateTest {
         assertThat(query(SELECT_ALL)).containsExactly("1|5|1|a", "2|6|5|b");
     }
 
+    @Test
+    void storesWholeRowsThatOutlastARevertOfTheirSource() {
+        database = cluster.createDatabase(STOCK, ROWS);
+        query("UPDATE stock SET units = 7 WHERE id = 1");
+        query("REVERT LOAD WHERE LABEL = 'first'");
+
+        assertThat(query(SELECT_ALL)).containsExactly("1|a|7|x");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
         UPDATE stock SET units = 1 | add WHERE TRUE
