@@ -19,7 +19,7 @@ a peer. The [earlier runs](black-friday-rates.md) had up to 277, which may expla
 |---|---|---|
 | Without faults: pushes; top products; events | 112 / 891; 69 / 1,294; 509 / 1,512 | 72 / 706; 40 / 792; 203 / 520 |
 | Top products answered after a paused and a killed node, a killed leader, and a cut rack | 80%, 18%, 27% | 98%, 94%, 96% |
-| After a rack's restart | 64% | 99.7% |
+| During a rack's restart, and afterwards | 64%, 64% | 87%, 99.7% |
 | A file load of 100 GB, through those faults | 161 s | 203 s |
 | Exact answers | All 86,738 | All 111,141 |
 
@@ -54,7 +54,7 @@ Four of its 12,000 splits were repeated. After 588 s, 239 of 240 tablets were as
 ### Where the time went
 
 The limits are about 12 ms for a push and 8 for a query. Without faults, the median push spent 93 ms on the server: 61 in writing and 24 in the commit. 90% of the pushes took under 566 ms on nodes with
-their own machine, and under 287 on those whose tunnel had spare processors. So the tunnel, which used about 0.45 of a machine's 2 vCPUs, doubles the tail. The median host also lost 9% to other
+their own machine, and under 287 on those whose tunnel had spare processors. So the tunnel, which used about 0.45 of a machine's 2 vCPUs, probably doubles that percentile. The median host also lost 9% to other
 tenants, and the worst 56%. Disks kept the median host waiting for under 1% of the time.
 
 | Cores | Scans | Parsing and deltas | Main event loops | Adding deltas | Optimizing compiler | Loops of queries | HTTP | File splits and their reads |
@@ -71,6 +71,6 @@ tenants, and the worst 56%. Disks kept the median host waiting for under 1% of t
 3. **Full scans starved.** One took 7 s at the median before the file load, and beside it most reached their timeout of 120 s. So the first two days were never dropped, and the disks filled.
 4. **A new day then went to eight nodes.** Placement avoided every node with less than 5% of its file system free, and only eight had more. Pushes fell to 0.4 GB/s, and had not recovered 190 s later. Any cluster that fills evenly
    passes through that state. Now a node counts as full only if it also has at most half of the median's free space. `FillingClusterTest` reproduces the eight nodes. The fix has not run on real machines.
-5. **Two Kafka jobs paused** at some time of the run, correctly, because their brokers' retention of 64 MB per partition had passed their offsets. The events' tail is not traced.
+5. **At least two Kafka jobs paused** at some time of the run, correctly, because their brokers' retention of 64 MB per partition had passed their offsets. The events' tail is not traced.
 
 The run was not raised to saturation, and it lacked TLS and a whole day's groups.
