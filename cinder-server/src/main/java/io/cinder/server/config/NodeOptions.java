@@ -81,7 +81,7 @@ public final class NodeOptions extends ServerOptions {
             names = "--remote-cache-mb",
             paramLabel = "MB",
             description = "Space in the data directory for cached rows of object stores. Default: a tenth of its disk.")
-    private int remoteCacheMb = -1;
+    private @Nullable Integer remoteCacheMb;
 
     public NodeOptions() {
         super(/* httpPort= */ 8040, /* internalPort= */ 9060);
@@ -94,7 +94,7 @@ public final class NodeOptions extends ServerOptions {
 
     /// Returns a negative number for the default.
     public long getRemoteCacheBytes() {
-        return remoteCacheMb * BYTES_PER_MB;
+        return remoteCacheMb == null ? -1 : remoteCacheMb * BYTES_PER_MB;
     }
 
     public String getRack() {
