@@ -9,7 +9,6 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Environment;
-import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.system.ThreadPriority;
 import io.cinder.core.schema.Column;
@@ -31,12 +30,9 @@ import io.cinder.query.SystemTable;
 import io.cinder.query.engine.QueryResolver.ResolvedQuery;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.memory.QueryMemoryPool;
-import io.cinder.query.operator.ExecutionContext;
-import io.cinder.query.operator.OperatorFactory;
 import io.cinder.query.plan.JoinDistributor;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.routing.ScanAdmission;
-import io.cinder.query.routing.ScanOwner;
 import io.cinder.query.routing.ScanRouter;
 import io.cinder.query.routing.ScanTarget;
 import io.cinder.query.scan.DeleteCache;
@@ -98,6 +94,7 @@ public final class DistributedQueryEngine implements QueryEngine {
     private final ViewFallback viewFallback;
     private final CarrierPermits carriers;
     private final ScanRouter router;
+    private final QuerySources sources;
     private final DeleteCache deletes;
     private final ScanService scans;
     private final BackgroundScanner backgroundScanner;
@@ -127,6 +124,7 @@ public final class DistributedQueryEngine implements QueryEngine {
         admission = new QueryAdmission(config, memoryPool, arbiter);
         carriers = new CarrierPermits(environment.workers().getParallelism(WorkClass.QUERY));
         router = new ScanRouter(loopNode, config.routing(), memoryPool, arbiter::evictUnreadResult, registry);
+        sources = new QuerySources(environment, router, systemTables);
         deletes = new DeleteCache(node.environment(), node.coordinator());
         scans = new ScanService(
                 environment,
@@ -270,7 +268,7 @@ public final class DistributedQueryEngine implements QueryEngine {
             admission.acquirePermit(resources, /* isLong= */ true);
             recordStart(resources);
             resources.getMemory().addBytes(QueryAdmission.BASE_QUERY_BYTES);
-            RunningQuery.Plan plan = (execution, context) -> createOperatorFactory(
+            RunningQuery.Plan plan = (execution, context) -> sources.createFactory(
                             execution, context, ticket.getOwner(), session, _ -> part.targets(), _ -> {})
                     .createOperator(part.gather());
             return new RunningQuery(part.columns(), 0, List.of(plan), List.of(), _ -> plan, resources, ticket, arbiter);
@@ -374,7 +372,7 @@ public final class DistributedQueryEngine implements QueryEngine {
                     QueryTemplate.Instance instance, ClusterSnapshot snapshot, Consumer<GatherOperator> onGather) {
                 templateUseCount.inc();
                 resources.getMemory().addBytes(QueryAdmission.BASE_QUERY_BYTES);
-                RunningQuery.Plan plan = (execution, context) -> createOperatorFactory(
+                RunningQuery.Plan plan = (execution, context) -> sources.createFactory(
                                 execution, context, ticket.getOwner(), session, _ -> instance.targets(), onGather)
                         .createOperator(instance.root());
                 Function<CinderException, RunningQuery.Plan> tablePlan = failure -> {
@@ -387,7 +385,7 @@ public final class DistributedQueryEngine implements QueryEngine {
                     // The decision depends on the rows for which this plan reads the view.
                     var _ = planner.createPlan(/* broadcastsGroups= */ false);
                     PlanNode root = admitTablePlan(planner, failure, resources, ticket);
-                    return (execution, context) -> createOperatorFactory(
+                    return (execution, context) -> sources.createFactory(
                                     execution, context, ticket.getOwner(), session, planner::selectTablets, _ -> {})
                             .createOperator(root);
                 };
@@ -442,7 +440,7 @@ public final class DistributedQueryEngine implements QueryEngine {
                 getRoot,
                 mode,
                 planner,
-                (execution, context) -> createOperatorFactory(
+                (execution, context) -> sources.createFactory(
                         execution, context, ticket.getOwner(), session, planner::selectTablets, _ -> {}));
         List<RunningQuery.Plan> plans = Lists.newArrayList(createPlan.apply(() -> root));
         if (JoinDistributor.hasBroadcastGroups(root)) {
@@ -513,45 +511,5 @@ public final class DistributedQueryEngine implements QueryEngine {
                     ErrorCode.OVERLOADED, "The node is busy with earlier queries that read whole tables; retry later");
         }
         ticket.admitScans(targets);
-    }
-
-    private OperatorFactory createOperatorFactory(
-            QueryResources execution,
-            ExecutionContext rootContext,
-            ScanOwner owner,
-            QuerySession session,
-            Function<PlanNode.Gather, List<ScanTarget>> selectTablets,
-            Consumer<GatherOperator> onGather) {
-        QueryDeadline deadline = execution.getDeadline();
-        return new OperatorFactory(
-                rootContext,
-                environment.scheduler()::getNanoTime,
-                (source, context) -> {
-                    if (source instanceof PlanNode.Gather gather) {
-                        var operator = new GatherOperator(
-                                router, owner, gather, selectTablets.apply(gather), deadline, context);
-                        execution.addCleanupAction(operator::close);
-                        onGather.accept(operator);
-                        return operator;
-                    }
-                    return systemTables.openTable((PlanNode.SystemScan) source, session);
-                },
-                tasks -> deadline.awaitResult(runOnWorkers(tasks, deadline.getCpuMeter())));
-    }
-
-    private CompletableFuture<Void> runOnWorkers(List<Runnable> tasks, CpuMeter cpuMeter) {
-        return Futures.callOnEventLoop(
-                environment.scheduler(),
-                () -> Futures.allOf(tasks.stream()
-                        .map(task -> environment
-                                .workers()
-                                .submit(
-                                        WorkClass.QUERY,
-                                        environment.scheduler(),
-                                        () -> cpuMeter.measureWork(() -> {
-                                            task.run();
-                                            return true;
-                                        })))
-                        .toList()));
     }
 }
