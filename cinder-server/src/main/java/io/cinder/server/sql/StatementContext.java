@@ -290,7 +290,7 @@ public final class StatementContext {
         cancellation.complete(reason);
     }
 
-    public boolean isCancelled() {
+    boolean isCancelled() {
         return cancellation.isDone();
     }
 

@@ -145,8 +145,8 @@ public record StorageExecutor(FileSource.Factory sources, PropertyCipher cipher)
         long startNanos = System.nanoTime();
         String uri = resource.location() + MARKER_NAME;
         try (FileSource source = sources.openSource(resource.properties())
-                .bindToTask(new TaskActivity(
-                        () -> context.isCancelled() || System.nanoTime() - startNanos > CHECK_TIMEOUT.toNanos()))) {
+                .bindToTask(new TaskActivity(() ->
+                        context.isCancelledOrTimedOut() || System.nanoTime() - startNanos > CHECK_TIMEOUT.toNanos()))) {
             if (source.listFiles(uri, 1).isEmpty() && !isNew) {
                 throw new CinderException(
                         ErrorCode.INVALID_ARGUMENT,
