@@ -6,6 +6,8 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.load.file.FileSource;
 import io.cinder.load.file.FileUploads;
+import io.cinder.load.file.OutageRetries;
+import io.cinder.load.file.SourceOutageException;
 import io.cinder.server.export.ExportRequest.UploadedFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +31,10 @@ final class ExportDirectory implements AutoCloseable {
     /// For discarding the uploads of a cancelled statement.
     private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(5);
 
+    private interface SourceCall {
+        void run() throws IOException;
+    }
+
     private final ExportSpec spec;
     private final BooleanSupplier isCancelled;
     private final FileSource source;
@@ -43,7 +49,7 @@ final class ExportDirectory implements AutoCloseable {
         this.source = source;
         uploads = source.getUploads();
         FileSource boundSource = spec.bindSource(source, isCancelled);
-        checkEmpty(boundSource);
+        repeatDuringOutage(() -> checkEmpty(boundSource));
         markerToken = uploadText(boundSource.getUploads(), spec.getMarkerUri(), MARKER_TEXT);
     }
 
@@ -51,15 +57,15 @@ final class ExportDirectory implements AutoCloseable {
     void publishFiles(List<UploadedFile> files) throws IOException {
         uploads.publishUpload(spec.getMarkerUri(), markerToken);
         try {
-            checkEmpty(source);
+            repeatDuringOutage(() -> checkEmpty(source));
         } catch (CinderException | IOException failure) {
-            source.deleteFile(spec.getMarkerUri());
+            repeatDuringOutage(() -> source.deleteFile(spec.getMarkerUri()));
             throw failure;
         }
         var _ = files.stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUEST_COUNT, this::publishFile))
                 .toList();
-        source.deleteFile(spec.getMarkerUri());
+        repeatDuringOutage(() -> source.deleteFile(spec.getMarkerUri()));
         uploads.publishUpload(spec.getSuccessUri(), uploadText(uploads, spec.getSuccessUri(), ""));
         isComplete = true;
     }
@@ -85,6 +91,19 @@ final class ExportDirectory implements AutoCloseable {
             return file;
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
+        }
+    }
+
+    /// Uploads repeat their requests themselves.
+    private static void repeatDuringOutage(SourceCall call) throws IOException {
+        var retries = new OutageRetries();
+        while (true) {
+            try {
+                call.run();
+                return;
+            } catch (SourceOutageException outage) {
+                retries.pauseOrThrow(outage);
+            }
         }
     }
 

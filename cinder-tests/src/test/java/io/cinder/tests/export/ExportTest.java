@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.cinder.tests.harness.S3Server;
 import io.cinder.tests.harness.SharedCluster;
 import io.cinder.tests.harness.TestCluster;
+import io.cinder.tests.tiering.FaultyStore;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RemoteFileLoad;
 import java.io.IOException;
@@ -143,6 +146,25 @@ class ExportTest {
                         .toString())
                 .contains("INSERT INTO FILES")
                 .doesNotContain(S3Server.SECRET_KEY);
+    }
+
+    /// The S3 client itself makes three attempts.
+    @Test
+    void repeatsThrottledListingAndDeletion(@TempDir Path storeDirectory) throws Exception {
+        pushSales(cluster, database, 10);
+        Multiset<String> methods = ConcurrentHashMultiset.create();
+        try (FaultyStore store = new FaultyStore(storeDirectory)) {
+            store.setFault(request -> {
+                String method = request.substring(0, request.indexOf(' '));
+                return List.of("GET", "DELETE").contains(method) && methods.add(method, 1) < 3
+                        ? FaultyStore.Action.THROTTLE
+                        : FaultyStore.Action.FORWARD;
+            });
+            runStatement("INSERT INTO FILES ('format' = 'parquet', 'path' = 's3://cold/sales', %s) SELECT id FROM sales"
+                    .formatted(store.formatAccessProperties(S3Server.SECRET_KEY)));
+        }
+        assertThat(queryDuckDb("SELECT COUNT(*) FROM '%s/cold/sales/*.parquet'".formatted(storeDirectory)))
+                .containsExactly("10");
     }
 
     @Test
