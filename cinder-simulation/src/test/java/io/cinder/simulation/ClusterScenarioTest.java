@@ -24,16 +24,10 @@ class ClusterScenarioTest {
     @ParameterizedTest
     @MethodSource({"listSeeds", "listMultiTableSeeds"})
     void keepsPromisesUnderFaults(long seed) {
-        assertHasRun(ClusterScenario.withBaseWorkload(new Simulation(seed)).runPhases());
-    }
-
-    @ParameterizedTest
-    @MethodSource("listSeeds")
-    void keepsPromisesOfExtendedWorkloadUnderFaults(long seed) {
         assertHasRun(ClusterScenario.runSeed(seed));
     }
 
-    private static void assertHasRun(ClusterScenario.Summary summary) {
+    static void assertHasRun(ClusterScenario.Summary summary) {
         assertThat(summary.faultCount()).isPositive();
         assertThat(summary.labelCount()).isPositive();
         assertThat(summary.answeredReadCount()).isPositive();
