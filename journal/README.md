@@ -11,6 +11,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Generating and checking the benchmark's data](benchmark-generator.md)
 - [Benchmarks of releases 0.1.0 to 0.3.0](benchmarks-of-earlier-releases.md)
 - [Black Friday's rates on real machines](black-friday-rates.md)
+- [All of Black Friday's loads together](black-friday-rehearsal.md)
 - [Live latency during a reconnect burst](burst-latency.md)
 - [CPU time of a whole cluster](cluster-cpu.md)
 - [Checking every answer from several client machines](distributed-benchmark.md)
@@ -29,11 +30,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 ## Materialized views and key tables
 
+- [Key tables against their peers, and the cost of many buckets](key-comparison.md)
+- [Splits of key tablets](key-splits.md)
 - [Storage of key tables](key-storage.md)
 - [Loads, deletes and column changes of key tables](key-table-loads.md)
-- [Partial updates and UPDATE](partial-updates.md)
-- [Splits of key tablets](key-splits.md)
-- [Key tables against their peers, and the cost of many buckets](key-comparison.md)
 - [Materialized views](materialized-views.md)
 - [Merges that combine rows](merge-rule.md)
 - [View deltas in memory](view-buffers.md)
@@ -47,7 +47,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Cursors in the MySQL protocol](mysql-cursors.md)
 - [The project's own binder and decorrelator](own-planner.md)
 - [Parallel large results take turns](parallel-results.md)
-- [Nested values are canonical JSON text](nested-types.md)
 - [The fixed cost of a dashboard query](query-cost.md)
 - [Calcite plans, and Cinder's own operators execute](query-execution.md)
 - [Queries reserve memory before they allocate it](query-memory.md)
@@ -72,7 +71,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Kafka offsets and task assignment](kafka-offsets.md)
 - [A topic of 1,000 partitions](kafka-partitions.md)
 - [Why Kafka records were visible late, and what idle jobs cost](kafka-visibility.md)
-- [Reading Avro through the JSON reader](avro.md)
 - [The labels of `cinder load`](load-command-labels.md)
 - [One exact rule for `cinder load`](load-command-rule.md)
 - [Memory of the load pipeline](load-memory.md)
@@ -87,10 +85,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Toward one pass from the socket to the columns](row-path-one-pass.md)
 - [The row path](row-path.md)
 - [A slow receiving node refuses pushes](slow-receivers.md)
-- [Work leaves slow nodes; the median of a push; a leader's first term](slow-nodes.md)
 - [The CPU time of a 64 KB push](small-pushes.md)
 - [Cutting input at record boundaries](splitting-input.md)
-- [Child tables, and other loads into several tables](child-tables.md)
 - [A transaction is a list of table writes](table-writes.md)
 - [Parsing CSV and JSON](text-parser.md)
 - [Client-driven two-phase commit](two-phase-commit.md)
@@ -99,7 +95,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Storage
 
 - [Rewriting finished partitions by bucket](bucket-rewrite.md)
-- [Tiering](tiering.md)
 - [Compaction: what to merge, and on which replica](compaction.md)
 - [Delete vectors](delete-vectors.md)
 - [The merge kernel](merge-kernel.md)
@@ -133,15 +128,23 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Operation and other decisions
 
 - [Slow password hashes at thousands of requests a second](authentication.md)
+- [Reading Avro through the JSON reader](avro.md)
 - [Backup and restore](backups.md)
+- [Child tables, and other loads into several tables](child-tables.md)
 - [Clients, existing definitions and listings](clients-and-listings.md)
 - [What the console says about faults](console-health.md)
 - [Seeds that missed the limit for convergence](convergence-failures.md)
 - [Reverts, deletes and earlier snapshots](corrections.md)
 - [Which thread runs the internal sockets](event-loop-sockets.md)
 - [A restored copy replaces a table only on request (WRONG-51, PROMISE-17)](explicit-table-replacement.md)
+- [Exports publish staged files](exports.md)
 - [One memory budget per process](memory-budget.md)
+- [Nested values are canonical JSON text](nested-types.md)
+- [Partial updates and UPDATE](partial-updates.md)
 - [The recycle bin, the audit log and table changes](recycle-bin.md)
 - [Adding and dropping columns during loads](schema-changes.md)
+- [Work leaves slow nodes](slow-nodes.md)
 - [Large aggregates are divided by rescanning](spread-aggregates.md)
+- [Tiering](tiering.md)
+- [Two hours with expiry](two-hour-run.md)
 - [Rolling upgrades start from feature level 3](upgrade-from-level-3.md)
