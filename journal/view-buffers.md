@@ -27,7 +27,7 @@ second from any coordinator, or when a query needs it.
 - The *position* of a base partition is the sum of its tablet versions. Every snapshot has it, so snapshots did not change.
 - The deltas between two flushes are a *generation*. The coordinators store only its first base versions, and its last ones when it is closed.
 - One replica of each tablet writes its flush. If neither is complete, that tablet's flush reads the base rows. Until 30c3baef, the whole
-  generation became gaps instead.
+  generation became gaps instead. If that flush ignores how hot keys were spread, 9 of 40 seeds of the simulation fail.
 - All values in memory are sums, so a query of another position adds or subtracts the deltas in between. Minima, maxima and sketches are
   therefore part of the key, and combine only after the flush.
 - A missed delta comes from the other replica, or after half a second from its base rows.
@@ -138,7 +138,14 @@ period was truncated, so this sequence is partly inferred from metrics:
 
 The limits had assumed that computing is for one lost message, and that a flush is the cheap way out. For a few deltas, a flush from the base rows is thousands of times the work.
 Since 8e744464, a replica computes up to 128 deltas, four at a time and in random order, for 40 s. A flush from the base rows scans 16 tablets at a time, is not hedged,
-and has a timeout that grows with its rows. The cluster runs one per 24 nodes, or three. Unit tests cover those decisions; the failure itself was not reproduced on a small cluster.
+and has a timeout that grows with its rows. The cluster runs one per 24 nodes, or three.
+
+That has not run on 240 machines yet. Three local nodes, patched to drop all deltas for 2 s at 20 pushes and 40 rankings a second, reproduced steps 1 and 2, in one run each:
+
+| | Discarded buffers | Flushes from base rows | Queries of the table | Refused rankings | Worst p99 of 5 s |
+|---|--:|--:|--:|--:|--:|
+| Before | 6 | 3 | 128 | 121 | 4.3 s |
+| After | 0 | 0 | 0 | 4 | 1.1 s |
 
 ## What remains
 

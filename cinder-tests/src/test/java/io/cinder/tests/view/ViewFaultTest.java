@@ -71,7 +71,6 @@ class ViewFaultTest {
                     cluster,
                     "CREATE TABLE sales (store INT, amount INT) DISTRIBUTED BY HASH(store) BUCKETS 2",
                     "CREATE MATERIALIZED VIEW totals DISTRIBUTED BY HASH(store) BUCKETS 4 AS " + TOTALS);
-            // A replica could compute a few deltas by itself.
             for (int batch = 0; batch < 20; batch++) {
                 database.pushRows(
                         "sales",
@@ -91,6 +90,10 @@ class ViewFaultTest {
             assertThat(database.queryView("totals", TOTALS))
                     .hasSize(STORE_COUNT)
                     .allMatch(row -> row.endsWith("|40"));
+            Waits.waitUntil(
+                    "a flush has read the base rows",
+                    TestCluster.TIMEOUT,
+                    () -> sumMetric(cluster, "cinder_view_flushes_total{outcome=\"recomputed\"}") > 0);
             assertThat(sumMetric(cluster, "cinder_view_repairs_total")).isZero();
             assertThat(sumMetric(cluster, FALLBACKS)).isZero();
         }
