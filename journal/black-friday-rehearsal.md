@@ -51,6 +51,9 @@ The failure itself left no interval of more than 0.27 s without an answered push
 
 Four of its 12,000 splits were repeated. After 588 s, 239 of 240 tablets were assembled, and the last one's node refused file loads for lack of space.
 
+All 2,112,804 answers about the first three days from before the collapse were exact. The clients had not finished when the machines were returned, so their logs lack about 12,000 pushes from the
+collapse, some of which may have committed. Of the 48,597 other answers, 33,819 differ from those logs, and cannot be checked. The final totals of the event log and of each replica were not checked either.
+
 ### Where the time went
 
 The limits are about 12 ms for a push and 8 for a query. Without faults, the median push spent 93 ms on the server: 61 in writing and 24 in the commit. 90% of the pushes took under 566 ms on nodes with

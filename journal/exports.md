@@ -37,3 +37,6 @@ dictionary again, which was a quarter of the first profile, although the scan al
 `ExportTest` reads every type back with DuckDB and with a file load. PyArrow and Spark 4.1 read the same rows once, outside the test suite, with equal values.
 `PartDispatcherTest` runs the protocol on a simulated network with lost and repeated messages and failing nodes. It is not part of the cluster simulation,
 because the query engine's entry blocks.
+
+An independent test compared 51 queries, and ran 26 exports under faults and 16 races for one directory, without a wrong or doubled row. It found that a cancelled export kept its writers on a
+hung store, that one throttled listing failed an export, and that an old `_SUCCESS` did not count as a file. Those are fixed.
