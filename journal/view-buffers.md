@@ -153,7 +153,8 @@ That has not run on 240 machines yet. Three local nodes, patched to drop all del
    where one scan could serve all.
 2. Queries that wait for a view occupy the concurrency limit of narrow queries. After the leader was killed on 240 machines, that limit refused 40% of the rankings for a while. The cause was not traced.
 3. Any gap in the live partition disables its cached rankings. File loads, two-phase loads with several writes and loads with over 32 MB of deltas leave gaps.
-   The share of their repair in the file load's effect on queries was not measured.
+   On three local nodes, the rankings' p99 went from 38 ms to 73 during a 2 GB file load of the previous day, and to 123 in the 5 s after its commit. None was refused.
+   That repair was not examined at full size. In that run, 46% of the rankings missed their summary, for a cause that was not traced.
 4. A new partition inherits neither the spread keys nor the handovers of the previous one.
 5. Views with `MIN`, `MAX` or a sketch have no cached rankings, nor have queries that filter or omit further keys. The first design cached those.
 6. A query waits for one round trip to a coordinator. Its snapshot could carry the recent commits instead.
