@@ -32,6 +32,16 @@ in turn. The figures are CPU time per row, in ns, of all processes.
 DuckDB's file has 203 MB. The target is DuckDB's time, and the median ratio is 1.08. The library takes each string as its own array and hashes it into a
 dictionary again, which was a quarter of the first profile, although the scan already has codes. The scan and its encoding for the local request were a seventh.
 
+On an idle machine, nodes with two vCPUs each exported about 19 million rows three times, after a first run:
+
+| Nodes | Seconds | CPU time per row, ns | Files |
+|--:|---|---|--:|
+| 3 | 4.8, 4.3, 5.0 | 908, 805, 826 | 3 |
+| 6 | 2.3, 2.4, 2.4 | 772, 757, 789 | 6 |
+| 12 | 2.4, 2.5, 2.3 | 860, 801, 787 | 11 |
+
+Twelve nodes gained nothing at this size. Parts are balanced by their numbers of tablets, because a plan has no sizes, and the 200 pushes had probably filled the tablets unevenly. No larger export was timed.
+
 ## Checks
 
 `ExportTest` reads every type back with DuckDB and with a file load. PyArrow and Spark 4.1 read the same rows once, outside the test suite, with equal values.
