@@ -7,6 +7,7 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,14 @@ record ClientContext(
 
     LocalDate getDay() {
         return LocalDate.ofEpochDay(start.epochDay());
+    }
+
+    void dropDay(LocalDate day) {
+        database.getClient()
+                .executeQuery(
+                        database.getName(),
+                        "ALTER TABLE %s DROP PARTITION IF EXISTS p%s FORCE"
+                                .formatted(SalesQuery.TABLE, day.format(DateTimeFormatter.BASIC_ISO_DATE)));
     }
 
     /// Returns a name that no other client or run has.

@@ -5,7 +5,6 @@ import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
 import io.cinder.tools.support.Waits;
 import java.time.Duration;
-import java.time.format.DateTimeFormatter;
 import java.util.concurrent.ThreadLocalRandom;
 
 /// Sends queries with random parameters to random nodes, and records their answers. Thread-safe.
@@ -28,19 +27,15 @@ record DashboardClient(ClientContext context, LiveDays days) {
         }
     }
 
-    /// Records the totals of an ended day, and then drops its partition.
+    /// Records the totals of an ended day, and then drops its partition, even if no scan has succeeded.
     void retireDay(int dayIndex) {
-        Waits.waitUntil(
-                "a scan of dayIndex=" + dayIndex + " has succeeded",
+        if (!Waits.pollCondition(
                 FULL_SCAN_TIMEOUT,
                 () -> runQuery(SalesQuery.FULL_SCAN, dayIndex, System.nanoTime(), FULL_SCAN_TIMEOUT)
-                        .hasSucceeded());
-        String partitionName = "p" + context.getDay().plusDays(dayIndex).format(DateTimeFormatter.BASIC_ISO_DATE);
-        context.database()
-                .getClient()
-                .executeQuery(
-                        context.database().getName(),
-                        "ALTER TABLE %s DROP PARTITION IF EXISTS %s FORCE".formatted(SalesQuery.TABLE, partitionName));
+                        .hasSucceeded())) {
+            context.log().appendEvent(new RunEvent.Failure("No scan has checked the totals of dayIndex=" + dayIndex));
+        }
+        context.dropDay(context.getDay().plusDays(dayIndex));
     }
 
     void scanAllReplicas() {

@@ -73,7 +73,8 @@ public final class DriveCommand extends BaseCommand {
     @Option(
             names = "--day-length",
             paramLabel = "DURATION",
-            description = "Start the next day this often. Client 0 then scans the ended day, and drops it with FORCE.")
+            description =
+                    "Start the next day this often. Client 0 scans each ended day and file load, and drops it with FORCE.")
     @Nullable
     Duration dayLength;
 
@@ -230,6 +231,9 @@ public final class DriveCommand extends BaseCommand {
                     schedules.startTask(() -> {
                         Waits.sleepUntil(schedule.startNanos);
                         nightlyLoad.loadFiles(phase.name(), phase.fileCount(), getOutput());
+                        if (dayLength != null) {
+                            context.dropDay(NightlyFiles.getSaleDate(context.getDay()));
+                        }
                     });
                 }
                 startNanos = schedule.endNanos;

@@ -72,11 +72,14 @@ final class NightlyLoad {
             }
         } while (status.isRunning());
         log.appendEvent(new RunEvent.Period(name, log.toMicros(startNanos), log.toMicros(endNanos)));
-        SalesTotal actualTotal = database.fetchTotal(source);
-        if (!status.isFinished() || !actualTotal.equals(expectedTotal)) {
-            database.recordWrongAnswer(
-                    "%s ended with %s and %s; expected %s".formatted(name, status, actualTotal, expectedTotal));
+        for (String checkedSource : List.of(source, source + SalesQuery.BASE_ROWS_CONDITION)) {
+            SalesTotal actualTotal = database.fetchTotal(checkedSource);
+            if (!status.isFinished() || !actualTotal.equals(expectedTotal)) {
+                database.recordWrongAnswer("%s ended with %s, and %s has %s; expected %s"
+                        .formatted(name, status, checkedSource, actualTotal, expectedTotal));
+            }
         }
+        output.printf("%.0f s: checked the totals%n", Waits.getSecondsSince(startNanos));
     }
 
     private void checkAtomicity(long initialRowCount, long finalRowCount) {

@@ -116,7 +116,7 @@ public final class ReportCommand extends BaseCommand {
                 }
             }
         }
-        return answersByDay.keySet().stream()
+        return List.copyOf(answersByDay.keySet()).parallelStream()
                 .flatMap(day -> SnapshotChecker.findErrors(batchesByDay.get(day), answersByDay.get(day)).stream())
                 .toList();
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cinder.tools.support.JsonText;
 import java.io.BufferedReader;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -29,16 +31,21 @@ final class RunLog implements Closeable {
         output = new GZIPOutputStream(Files.newOutputStream(path), BUFFER_BYTES);
     }
 
+    /// The events of a client that was killed, or is still running, end with a [RunEvent.Failure].
     static List<RunEvent> readEvents(Path path) {
+        List<RunEvent> events = new ArrayList<>();
         try (var input = new BufferedReader(
                 new InputStreamReader(new GZIPInputStream(Files.newInputStream(path), BUFFER_BYTES), UTF_8))) {
-            return input.lines()
-                    .map(line -> JsonText.parseValue(line, RunEvent.class))
-                    .toList();
-        } catch (IOException | UncheckedIOException failure) {
-            throw new UncheckedIOException(
-                    new IOException("Cannot read the log of a finished client from path=" + path, failure));
+            for (String line; (line = input.readLine()) != null; ) {
+                events.add(JsonText.parseValue(line, RunEvent.class));
+            }
+        } catch (IOException failure) {
+            if (!(failure instanceof EOFException) || events.isEmpty()) {
+                throw new UncheckedIOException("Cannot read the log of a client from path=" + path, failure);
+            }
+            events.add(new RunEvent.Failure("The log at path=%s is incomplete".formatted(path)));
         }
+        return events;
     }
 
     /// Converts a `System.nanoTime` value to the time of an event.

@@ -26,6 +26,9 @@ public record SalesQuery(QueryKind kind, int storeId, int startMinute, int endMi
     /// A result row in [#encodeRows] is a group key, a row count and an amount in cents.
     static final int VALUES_PER_ROW = 3;
 
+    /// Every row has a positive quantity, which no view knows.
+    static final String BASE_ROWS_CONDITION = " AND quantity > 0";
+
     static final SalesQuery FULL_SCAN = new SalesQuery(QueryKind.FULL_SCANS, 0, 0, 0, 0);
 
     /// The keys of the materialized views that answer [QueryKind#TOP_PRODUCTS], [QueryKind#STORE_HOURS] and
@@ -76,8 +79,7 @@ public record SalesQuery(QueryKind kind, int storeId, int startMinute, int endMi
                         .formatted(totals, storeId, formatTime(day, startMinute), formatTime(day, endMinute));
             case RECEIPTS -> "SELECT store_id, %s AND receipt_id = %d GROUP BY store_id".formatted(totals, receiptId);
             case CATEGORIES -> "SELECT category, %s GROUP BY category".formatted(totals);
-            // Every row has a positive quantity, which no view knows.
-            case FULL_SCANS -> "SELECT category, %s AND quantity > 0 GROUP BY category".formatted(totals);
+            case FULL_SCANS -> "SELECT category, %s%s GROUP BY category".formatted(totals, BASE_ROWS_CONDITION);
         };
     }
 

@@ -9,8 +9,10 @@ import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.cluster.PortRange;
 import io.cinder.tools.support.JsonText;
 import io.cinder.tools.support.TaskGroup;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -69,5 +71,11 @@ class DistributedBenchmarkTest {
         CommandOutput partialReport = CommandOutput.runCinder("bench", "report", logs.getFirst());
         assertThat(partialReport.exitCode()).isOne();
         assertThat(partialReport.text()).contains("has 1 logs", "at snapshot=");
+
+        byte[] lastLog = Files.readAllBytes(Path.of(logs.getLast()));
+        Files.write(Path.of(logs.getLast()), Arrays.copyOf(lastLog, lastLog.length - 1));
+        CommandOutput truncatedReport = CommandOutput.runCinder("bench", "report", logs.get(0), logs.get(1));
+        assertThat(truncatedReport.exitCode()).isOne();
+        assertThat(truncatedReport.text()).contains("1.gz is incomplete", "answers: 1 errors");
     }
 }
