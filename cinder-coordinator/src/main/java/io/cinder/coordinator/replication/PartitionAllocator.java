@@ -8,7 +8,6 @@ import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.node.NodeRegistry;
-import io.cinder.coordinator.placement.PartitionPlacer;
 import io.cinder.coordinator.publish.PublishFeed;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.error.CinderException;

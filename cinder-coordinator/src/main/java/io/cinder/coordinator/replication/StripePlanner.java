@@ -4,7 +4,7 @@ import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.NodeRegistry;
-import io.cinder.coordinator.placement.UsageTracker;
+import io.cinder.coordinator.usage.UsageTracker;
 import io.cinder.protocol.coordinator.Command;
 import java.util.List;
 import org.slf4j.Logger;

@@ -7,7 +7,7 @@ import io.cinder.coordinator.machine.LeaderContext;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRegistry;
-import io.cinder.coordinator.placement.UsageTracker;
+import io.cinder.coordinator.usage.UsageTracker;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
 import java.util.ArrayList;

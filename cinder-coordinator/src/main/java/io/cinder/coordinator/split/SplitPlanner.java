@@ -9,7 +9,7 @@ import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.placement.TabletPlacement;
-import io.cinder.coordinator.placement.UsageTracker;
+import io.cinder.coordinator.usage.UsageTracker;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.Heartbeat;

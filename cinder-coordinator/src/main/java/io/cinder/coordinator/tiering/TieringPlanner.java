@@ -6,7 +6,7 @@ import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.LeaderContext;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.NodeRecord;
-import io.cinder.coordinator.placement.UsageTracker;
+import io.cinder.coordinator.usage.UsageTracker;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Futures;

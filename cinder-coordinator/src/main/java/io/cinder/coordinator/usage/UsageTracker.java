@@ -1,7 +1,8 @@
-package io.cinder.coordinator.placement;
+package io.cinder.coordinator.usage;
 
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.placement.TabletPlacement;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.membership.Heartbeat;

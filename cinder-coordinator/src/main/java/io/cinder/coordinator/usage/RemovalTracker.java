@@ -1,10 +1,11 @@
-package io.cinder.coordinator.placement;
+package io.cinder.coordinator.usage;
 
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeReport;
+import io.cinder.coordinator.placement.TabletPlacement;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.membership.Heartbeat;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package io.cinder.coordinator.placement;
+package io.cinder.coordinator.replication;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +11,7 @@ import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeSpace;
+import io.cinder.coordinator.placement.ReplicaPlacer;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.schema.Partitioning;
 import io.cinder.core.schema.Values;

@@ -1,4 +1,4 @@
-package io.cinder.coordinator.placement;
+package io.cinder.coordinator.usage;
 
 /// What replicas demand of a node.
 ///
