@@ -1,5 +1,6 @@
 package io.cinder.coordinator;
 
+import io.cinder.coordinator.balance.MoveSupervisor;
 import io.cinder.coordinator.balance.Rebalancer;
 import io.cinder.coordinator.balance.StopCheck;
 import io.cinder.coordinator.consensus.ReplicatedLog;
@@ -22,9 +23,7 @@ import io.cinder.coordinator.publish.BindingReleaser;
 import io.cinder.coordinator.publish.ReplicaCompleteness;
 import io.cinder.coordinator.publish.StatusReporter;
 import io.cinder.coordinator.replication.MovePlan;
-import io.cinder.coordinator.replication.MoveSupervisor;
 import io.cinder.coordinator.replication.NodeEvacuator;
-import io.cinder.coordinator.replication.PreparedPartRepairer;
 import io.cinder.coordinator.replication.StripePlanner;
 import io.cinder.coordinator.rewrite.DiscardPlanner;
 import io.cinder.coordinator.rewrite.RewritePlanner;
@@ -34,6 +33,7 @@ import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.coordinator.tiering.RemoteCleaner;
 import io.cinder.coordinator.tiering.TieringPlanner;
 import io.cinder.coordinator.transaction.OpenTransactionReporter;
+import io.cinder.coordinator.transaction.PreparedPartRepairer;
 import io.cinder.coordinator.transaction.PushRequestService;
 import io.cinder.coordinator.transaction.ReservationService;
 import io.cinder.coordinator.upgrade.UpgradeFinalizer;

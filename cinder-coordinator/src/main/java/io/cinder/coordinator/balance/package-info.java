@@ -1,4 +1,5 @@
-/// Growing and shrinking the cluster: decommissioning, rebalancing, and the check before a node stops.
+/// Growing and shrinking the cluster: decommissioning, rebalancing, the progress of moves, and the check before a
+/// node stops.
 @NullMarked
 package io.cinder.coordinator.balance;
 

@@ -10,7 +10,6 @@ import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.node.NodeReport;
 import io.cinder.coordinator.placement.TabletPlacement;
-import io.cinder.coordinator.replication.PreparedPartRepairer;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.membership.Heartbeat;
@@ -38,7 +37,7 @@ public final class ReplicaCompleteness {
     private final NodeRegistry nodes;
     private final PublishFeed feed;
     private final HeartbeatTracker heartbeats;
-    private final PreparedPartRepairer preparedParts;
+    private final PreparedParts preparedParts;
     private final long logTimeMillis;
     private final Supplier<SetMultimap<NodeId, TabletId>> tabletsWithMissingParts;
     private final Map<NodeId, Optional<Set<TabletId>>> tabletsWithMissingVersions = new HashMap<>();
@@ -47,7 +46,7 @@ public final class ReplicaCompleteness {
             NodeRegistry nodes,
             PublishFeed feed,
             HeartbeatTracker heartbeats,
-            PreparedPartRepairer preparedParts,
+            PreparedParts preparedParts,
             long logTimeMillis) {
         this.nodes = nodes;
         this.feed = feed;

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.cinder.coordinator.balance.MoveSupervisor;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.node.NodeRecord;
@@ -71,7 +72,7 @@ public final class MovePlan {
     /// A move stays in the plan until its command has been applied, so that it is always in the plan or the state.
     ///
     /// @param incomingCounts the used quota of each node, to which this adds the started moves
-    List<Command<?>> planStarts(Multiset<NodeId> incomingCounts) {
+    public List<Command<?>> planStarts(Multiset<NodeId> incomingCounts) {
         var commands = new ArrayList<Command<?>>();
         int removedCount = 0;
         for (Queue<Move> queue : queues.values()) {

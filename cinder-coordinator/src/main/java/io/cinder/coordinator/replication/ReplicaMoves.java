@@ -27,12 +27,12 @@ public final class ReplicaMoves {
 
     /// Ends the move that added `incoming`: by the swap if `caughtUp`, and otherwise by giving it up.
     @TypeId(205)
-    record FinishMove(TabletId tabletId, TabletPlacement.Incoming incoming, boolean caughtUp)
+    public record FinishMove(TabletId tabletId, TabletPlacement.Incoming incoming, boolean caughtUp)
             implements Command<Empty> {}
 
     /// @param witnesses the current replicas, which reported that they hold all versions of `outgoing`
     @TypeId(206)
-    record RemoveOutgoing(TabletId tabletId, TabletPlacement.Outgoing outgoing, List<NodeIncarnation> witnesses)
+    public record RemoveOutgoing(TabletId tabletId, TabletPlacement.Outgoing outgoing, List<NodeIncarnation> witnesses)
             implements Command<Empty> {}
 
     /// Starts a further replica on `nodeId` if the tablet has too few, or retires the one there if it has too many.

@@ -1,4 +1,4 @@
-package io.cinder.coordinator.replication;
+package io.cinder.coordinator.transaction;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,8 +13,7 @@ import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.placement.TabletPlacement;
-import io.cinder.coordinator.transaction.OpenTransaction;
-import io.cinder.coordinator.transaction.OpenTransactions;
+import io.cinder.coordinator.publish.PreparedParts;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
@@ -43,7 +42,7 @@ import org.slf4j.LoggerFactory;
 ///
 /// No publish event tells a replica that it lacks them. So the leader sends it the manifest, as a loader would, and
 /// the replica pulls the segments from its peers. A confirmation holds until the node restarts or reports a loss.
-public final class PreparedPartRepairer implements LeaderTask {
+public final class PreparedPartRepairer implements LeaderTask, PreparedParts {
     private static final Logger LOG = LoggerFactory.getLogger(PreparedPartRepairer.class);
 
     /// Like the repair of committed versions, this waits for bytes in flight. Most transactions commit sooner.
@@ -103,7 +102,7 @@ public final class PreparedPartRepairer implements LeaderTask {
         return List.of();
     }
 
-    /// Returns whether the node has confirmed its part of each transaction that was prepared by `logIndex`.
+    @Override
     public boolean holdsParts(NodeId nodeId, TabletId tabletId, long logIndex) {
         return transactions
                 .streamTwoPhase(getTablet(tabletId).getTableDescriptor().id())
@@ -114,8 +113,7 @@ public final class PreparedPartRepairer implements LeaderTask {
                 .noneMatch(manifest -> manifest.tabletId().equals(tabletId));
     }
 
-    /// Returns, by node, the tablets with a prepared part that is unconfirmed, and either overdue or older than the
-    /// node's return.
+    @Override
     public SetMultimap<NodeId, TabletId> findTabletsWithMissingParts(long logTimeMillis) {
         SetMultimap<NodeId, TabletId> tabletIds = HashMultimap.create();
         for (OpenTransaction transaction :

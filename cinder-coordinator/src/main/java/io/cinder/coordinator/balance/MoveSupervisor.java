@@ -1,4 +1,4 @@
-package io.cinder.coordinator.replication;
+package io.cinder.coordinator.balance;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +10,8 @@ import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.placement.TabletPlacement;
 import io.cinder.coordinator.publish.ReplicaCompleteness;
+import io.cinder.coordinator.replication.MovePlan;
+import io.cinder.coordinator.replication.ReplicaMoves;
 import io.cinder.coordinator.transaction.OpenTransactions;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;

@@ -1,12 +1,10 @@
-package io.cinder.coordinator.correction;
+package io.cinder.coordinator.transaction;
 
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredMap;
-import io.cinder.coordinator.transaction.OpenTransaction;
-import io.cinder.coordinator.transaction.TransactionCommitter;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.KeyChange;
