@@ -205,7 +205,7 @@ record ClusterState(
                         nodes,
                         bindingRecords,
                         removals,
-                        viewPartitions)
+                        viewPartitions::dropPartitions)
                 .registerHandlers(handlers);
         handlers.addCommand(
                 EraseLoadErrors.class, new LoadErrorEraser(store, history, fileLoads, routineLoads)::eraseErrors);

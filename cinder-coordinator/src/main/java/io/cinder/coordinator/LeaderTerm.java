@@ -195,7 +195,7 @@ final class LeaderTerm {
                 new StripePlanner(state.nodes(), usage, config.targetTabletBytes()),
                 splits,
                 new RewritePlanner(
-                        context, config, state.rewrites(), state.catalog(), state.nodes(), heartbeats, usage),
+                        context, config.rewriteDelay(), config.targetTabletBytes(), state.rewrites(), state.catalog(), state.nodes(), heartbeats, usage),
                 new DiscardPlanner(context, log, state.rewrites(), config.tabletRemovalDelay()),
                 remoteMoves,
                 new RemoteCleaner(context, log, state.tiering(), remoteMoves, config.tabletRemovalDelay()),

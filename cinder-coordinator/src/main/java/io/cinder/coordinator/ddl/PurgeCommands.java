@@ -12,7 +12,6 @@ import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.publish.BindingRecords;
 import io.cinder.coordinator.transaction.OpenTransaction;
 import io.cinder.coordinator.transaction.OpenTransactions;
-import io.cinder.coordinator.view.ViewPartitions;
 import io.cinder.core.id.TableId;
 import io.cinder.protocol.correction.AppendBarrier;
 import io.cinder.protocol.correction.PurgeHistory;
@@ -21,6 +20,7 @@ import io.cinder.protocol.correction.ReleaseRemovals;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.MaterializedView;
 import io.cinder.protocol.transaction.LoadSource;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /// The coordinators' part of `ADMIN PURGE TABLE`. Confined to the event loop.
@@ -33,7 +33,7 @@ public record PurgeCommands(
         NodeRegistry nodes,
         BindingRecords bindingRecords,
         RowRemovals removals,
-        ViewPartitions viewPartitions) {
+        Consumer<TableState> dropViewPartitions) {
     public void registerHandlers(HandlerRegistry handlers) {
         handlers.addDdlCommand(PurgeHistory.class, this::purgeHistory);
         handlers.addCommand(AppendBarrier.class, _ -> new AppendBarrier.Response(store.getLogIndex()));
@@ -48,7 +48,7 @@ public record PurgeCommands(
         catalog.findTable(command.tableId()).ifPresent(table -> {
             catalog.markTablePurged(table);
             // The keys of their groups are values of the removed rows.
-            viewPartitions.dropPartitions(table);
+            dropViewPartitions.accept(table);
             // Their pending parts are copies of the removed rows.
             transactions.getTransactions().stream()
                     .filter(open -> open.request().source() == LoadSource.REWRITE && open.hasTarget(table.getId()))

@@ -1,6 +1,5 @@
 package io.cinder.coordinator.rewrite;
 
-import io.cinder.coordinator.CoordinatorConfig;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.machine.LeaderContext;
@@ -10,6 +9,7 @@ import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.usage.UsageTracker;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,7 +27,8 @@ public final class RewritePlanner implements LeaderTask {
     /// @param busyNodeIds those that merge for a task
     record Context(
             LeaderContext term,
-            CoordinatorConfig config,
+            Duration rewriteDelay,
+            long targetTabletBytes,
             RewriteCommands commands,
             NodeRegistry nodes,
             UsageTracker usage,
@@ -44,20 +45,21 @@ public final class RewritePlanner implements LeaderTask {
 
     public RewritePlanner(
             LeaderContext term,
-            CoordinatorConfig config,
+            Duration rewriteDelay,
+            long targetTabletBytes,
             RewriteCommands commands,
             CatalogState catalog,
             NodeRegistry nodes,
             HeartbeatTracker heartbeats,
             UsageTracker usage) {
-        this.context = new Context(term, config, commands, nodes, usage, new HashSet<>());
+        this.context = new Context(term, rewriteDelay, targetTabletBytes, commands, nodes, usage, new HashSet<>());
         this.heartbeats = heartbeats;
-        this.finder = new FinishedPartitions(catalog, config.rewriteDelay());
+        this.finder = new FinishedPartitions(catalog, rewriteDelay);
     }
 
     @Override
     public List<Command<?>> planCommands(long logTimeMillis) {
-        if (context.config().rewriteDelay().isZero()) {
+        if (context.rewriteDelay().isZero()) {
             return List.of();
         }
         finder.scanPartitions(logTimeMillis).stream()
