@@ -1,7 +1,6 @@
 package io.cinder.load;
 
 import io.cinder.load.pipeline.PipelineConfig;
-import io.cinder.load.push.PushConfig;
 import io.cinder.load.transaction.TransactionConfig;
 
 /// The settings of a node's load path.

@@ -84,7 +84,7 @@ public record NodeServices(
                     loader.transactions(),
                     new VerifiedFiles());
             var _ = new FileTaskRunner(
-                    context, config.fileTasks(), fileSources, storage.getPartAssembler(), backups, registry);
+                    context, config.fileTasks(), fileSources, storage.getPartAssembler(), backups::runTask, registry);
             RoutineLoadService routineLoads =
                     new RoutineLoadService(loader, eventLogs, config.routineLoads(), registry).start();
             storage.addHeartbeatListener(routineLoads::recordHeartbeat);

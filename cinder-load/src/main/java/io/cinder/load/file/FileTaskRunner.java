@@ -9,7 +9,6 @@ import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
-import io.cinder.load.backup.BackupTasks;
 import io.cinder.load.pipeline.WorkspacePool;
 import io.cinder.protocol.fileload.CancelFileTask;
 import io.cinder.protocol.fileload.FileTask;
@@ -42,6 +41,11 @@ public final class FileTaskRunner {
     /// The lease of an attempt that the next leader continues. It covers an election that needs several rounds.
     private static final Duration ATTEMPT_LEASE = Duration.ofSeconds(10);
 
+    /// Runs the tasks of backups and restores.
+    public interface FileCopier {
+        CompletableFuture<FileTaskResult> runTask(FileTask.CopyFiles request, TaskActivity activity);
+    }
+
     private final class RunningTask {
         final @Nullable TransactionId transactionId;
         final FileTask.@Nullable Attempt attempt;
@@ -70,7 +74,7 @@ public final class FileTaskRunner {
                             merger.mergeTablets(merge, buffers.arena(), activity::checkCancelled);
                         case FileTask.AssembleParts parts ->
                             merger.assembleParts(parts, buffers.arena(), activity::checkCancelled);
-                        case FileTask.CopyFiles copy -> backups.runTask(copy, activity);
+                        case FileTask.CopyFiles copy -> copier.runTask(copy, activity);
                     })
                     .whenComplete((_, _) -> {
                         idleBuffers.push(buffers);
@@ -85,7 +89,7 @@ public final class FileTaskRunner {
     private final WorkspacePool workspaces;
     private final FileSource.Factory sources;
     private final PartAssembler merger;
-    private final BackupTasks backups;
+    private final FileCopier copier;
     private final MemoryReservation memory;
     private final Counter endedTasks;
     private final Counter splitBytes;
@@ -104,7 +108,7 @@ public final class FileTaskRunner {
             FileTaskConfig config,
             FileSource.Factory sources,
             PartAssembler merger,
-            BackupTasks backups,
+            FileCopier copier,
             PrometheusRegistry registry) {
         this.endedTasks = Counter.builder()
                 .name("cinder_file_load_tasks_total")
@@ -123,7 +127,7 @@ public final class FileTaskRunner {
         this.workspaces = new WorkspacePool(node.environment(), config.chunkBytes());
         this.sources = sources;
         this.merger = merger;
-        this.backups = backups;
+        this.copier = copier;
         this.memory = node.environment().memory().getPool(MemoryShare.FILE_LOAD).openReservation("file load tasks");
         node.rpc().registerHandler(StartFileTask.class, this::startTask);
         node.rpc().registerHandler(PollFileTask.class, this::pollTask);

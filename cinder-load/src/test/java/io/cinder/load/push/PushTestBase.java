@@ -8,6 +8,7 @@ import io.cinder.core.id.NodeId;
 import io.cinder.format.InputDialect;
 import io.cinder.load.LoadConfig;
 import io.cinder.load.Loader;
+import io.cinder.load.PushConfig;
 import io.cinder.load.SimulatedUpload;
 import io.cinder.load.TestRows;
 import io.cinder.load.pipeline.PipelineConfig;

@@ -1,4 +1,4 @@
-package io.cinder.load.push;
+package io.cinder.load;
 
 import java.time.Duration;
 
