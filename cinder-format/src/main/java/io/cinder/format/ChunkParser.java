@@ -4,6 +4,7 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.format.convert.BatchBuilder;
 import io.cinder.format.convert.MalformedRecordException;
 import io.cinder.format.convert.RowExclusion;
+import io.cinder.format.convert.RowSink;
 import io.cinder.format.convert.Workspace;
 import io.cinder.format.scan.ByteOrderMarks;
 import io.cinder.format.scan.ByteSearch;

@@ -3,7 +3,7 @@ package io.cinder.simulation;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedCoordinator;
 import io.cinder.simulation.cluster.SimulatedNode;
-import io.cinder.storage.StorageStatistics;
+import io.cinder.storage.health.StorageStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;

@@ -24,6 +24,7 @@ import io.cinder.storage.compaction.FileReclaimer;
 import io.cinder.storage.compaction.MergerPool;
 import io.cinder.storage.compaction.PackSealer;
 import io.cinder.storage.compaction.Scrubber;
+import io.cinder.storage.health.StorageStatistics;
 import io.cinder.storage.key.KeyTablets;
 import io.cinder.storage.publish.HeartbeatSender;
 import io.cinder.storage.publish.PendingPartCleaner;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.replica.Prepare;
 import io.cinder.protocol.transaction.TabletManifest;
+import io.cinder.storage.health.StorageStatistics;
 import io.cinder.storage.replica.TabletSnapshot;
 import java.time.Duration;
 import java.util.EnumSet;

@@ -3,6 +3,7 @@ package io.cinder.storage;
 import static io.cinder.storage.StorageCluster.ALL_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.storage.health.StorageStatistics;
 import io.cinder.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;

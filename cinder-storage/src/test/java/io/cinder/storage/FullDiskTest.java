@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.DiskFile;
 import io.cinder.protocol.replica.Prepare;
+import io.cinder.storage.health.StorageStatistics;
 import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.Simulation;
 import java.io.IOException;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.id.TabletId;
 import io.cinder.storage.file.FileConfig;
+import io.cinder.storage.health.StorageStatistics;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.KeyRange;
 import io.cinder.testkit.SimulatedDisk;

@@ -9,6 +9,7 @@ import io.cinder.core.schema.Column;
 import io.cinder.protocol.replica.FetchVersions;
 import io.cinder.protocol.replica.ReadSegmentRange;
 import io.cinder.storage.compaction.CompactionConfig;
+import io.cinder.storage.health.StorageStatistics;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.ColumnBounds;
 import io.cinder.storage.segment.KeyRange;

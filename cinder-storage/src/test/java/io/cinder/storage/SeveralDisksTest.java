@@ -8,6 +8,7 @@ import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.DiskFile;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.protocol.replica.Prepare;
+import io.cinder.storage.health.StorageStatistics;
 import io.cinder.testkit.SimulatedDisk;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;

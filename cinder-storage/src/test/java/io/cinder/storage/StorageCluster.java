@@ -19,6 +19,7 @@ import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.transaction.TabletManifest;
 import io.cinder.storage.compaction.CompactionConfig;
 import io.cinder.storage.file.FileConfig;
+import io.cinder.storage.health.StorageStatistics;
 import io.cinder.storage.repair.RepairConfig;
 import io.cinder.storage.replica.TabletSnapshot;
 import io.cinder.storage.segment.BatchEncoder;

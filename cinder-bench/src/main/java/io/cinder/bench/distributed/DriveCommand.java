@@ -2,7 +2,6 @@ package io.cinder.bench.distributed;
 
 import static io.cinder.tools.support.UsageException.checkUsage;
 
-import io.cinder.bench.scenario.ClientGroupOptions;
 import io.cinder.bench.workload.BodyFormat;
 import io.cinder.bench.workload.SalesDatabase;
 import io.cinder.bench.workload.SalesTable;

@@ -2,6 +2,7 @@ package io.cinder.bench.scenario;
 
 import static io.cinder.tools.support.UsageException.checkUsage;
 
+import io.cinder.bench.distributed.ClientGroupOptions;
 import io.cinder.bench.history.ChangeGenerator;
 import io.cinder.bench.workload.RequestSample;
 import io.cinder.bench.workload.RequestSamples;

@@ -8,7 +8,6 @@ import io.cinder.core.batch.Int128Vector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringVector;
 import io.cinder.core.schema.Column;
-import io.cinder.format.RowSink;
 import io.cinder.format.value.Excerpts;
 import io.cinder.format.value.GroupingCheck;
 import io.cinder.format.value.InvalidValueException;

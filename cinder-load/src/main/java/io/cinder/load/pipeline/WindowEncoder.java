@@ -4,7 +4,7 @@ import io.cinder.core.batch.ColumnBatch;
 import io.cinder.format.ChunkParser;
 import io.cinder.format.InputChunk;
 import io.cinder.format.ParseResult;
-import io.cinder.format.RowSink;
+import io.cinder.format.convert.RowSink;
 import io.cinder.load.transform.RowMapping;
 
 /// Encodes one chunk whose text arrives as consecutive windows. Text, fields and vectors stay in the L2 cache, and only

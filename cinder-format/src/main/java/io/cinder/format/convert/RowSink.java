@@ -1,4 +1,4 @@
-package io.cinder.format;
+package io.cinder.format.convert;
 
 import io.cinder.core.batch.ColumnBatch;
 

@@ -1,4 +1,4 @@
-package io.cinder.format.convert;
+package io.cinder.format;
 
 import com.google.common.primitives.Booleans;
 import io.cinder.core.batch.ColumnBatch;
@@ -11,8 +11,11 @@ import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.TypeKind;
 import io.cinder.core.schema.Values;
-import io.cinder.format.InputPlan;
-import io.cinder.format.ParseResult;
+import io.cinder.format.convert.BatchFrame;
+import io.cinder.format.convert.DefaultWriter;
+import io.cinder.format.convert.FieldMapping;
+import io.cinder.format.convert.RejectionLog;
+import io.cinder.format.convert.StringInterner;
 import io.cinder.format.value.InvalidValueException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;

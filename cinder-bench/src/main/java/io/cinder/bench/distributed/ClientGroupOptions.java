@@ -1,4 +1,4 @@
-package io.cinder.bench.scenario;
+package io.cinder.bench.distributed;
 
 import static io.cinder.tools.support.UsageException.checkUsage;
 

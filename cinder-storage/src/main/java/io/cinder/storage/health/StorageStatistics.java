@@ -1,4 +1,4 @@
-package io.cinder.storage;
+package io.cinder.storage.health;
 
 import java.util.List;
 /// The state of a node's storage at its last heartbeat.
@@ -33,7 +33,7 @@ public record StorageStatistics(
         long footerCacheBytes,
         List<DiskStatistics> disks,
         Totals totals) {
-    static final StorageStatistics EMPTY = new StorageStatistics(
+    public static final StorageStatistics EMPTY = new StorageStatistics(
             0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, 0, List.of(), new Totals(0, 0, 0, 0, 0));
 
     public record DiskStatistics(
