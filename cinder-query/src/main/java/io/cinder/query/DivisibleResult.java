@@ -2,7 +2,7 @@ package io.cinder.query;
 
 import io.cinder.core.id.NodeId;
 import io.cinder.query.plan.PlanNode;
-import io.cinder.query.routing.ScanTarget;
+import io.cinder.query.plan.ScanTarget;
 import java.util.List;
 
 /// A result that consists of the rows of each target, in any order. So any node can compute any subset of them.

@@ -17,7 +17,7 @@ import io.cinder.query.engine.QueryResolver.ResolvedQuery;
 import io.cinder.query.plan.Aggregation;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.plan.Pushdown;
-import io.cinder.query.routing.ScanTarget;
+import io.cinder.query.plan.ScanTarget;
 import io.cinder.query.routing.TabletSelector;
 import io.cinder.query.view.ViewRewriter;
 import io.cinder.query.view.ViewScanTemplate;

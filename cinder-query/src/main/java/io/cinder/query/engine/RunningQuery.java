@@ -16,6 +16,7 @@ import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
 import io.cinder.query.routing.InterruptedResultException;
+import io.cinder.query.routing.ViewFallback;
 import io.cinder.query.view.ViewRewriter;
 import io.cinder.sql.expression.Vectors;
 import io.cinder.sql.planner.PlanningBudget;
@@ -237,7 +238,7 @@ final class RunningQuery implements QueryResult {
         try {
             return computeFirstBatch();
         } catch (CinderException failure) {
-            if (viewIds.isEmpty() || !ViewRewriter.canBaseTableHelp(failure)) {
+            if (viewIds.isEmpty() || !ViewFallback.canBaseTableHelp(failure)) {
                 throw failure;
             }
             discardExecution();

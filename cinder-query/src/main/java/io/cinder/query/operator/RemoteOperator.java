@@ -1,7 +1,7 @@
 package io.cinder.query.operator;
 
 import io.cinder.query.plan.PlanNode;
-import io.cinder.query.routing.ScanTarget;
+import io.cinder.query.plan.ScanTarget;
 import java.util.List;
 
 /// Returns the rows that other nodes compute for a [PlanNode.Gather].

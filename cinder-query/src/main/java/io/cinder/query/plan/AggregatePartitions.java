@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.cinder.query.plan.PlanNode.Aggregate;
-import io.cinder.query.routing.ScanTarget;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.Expression.Reference;
 import java.util.ArrayList;

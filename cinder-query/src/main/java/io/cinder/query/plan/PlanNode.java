@@ -9,7 +9,6 @@ import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.ViewSpread;
-import io.cinder.query.routing.ScanTarget;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.planner.ParsedQuery;
 import java.nio.ByteBuffer;

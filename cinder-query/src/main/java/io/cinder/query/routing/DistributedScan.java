@@ -11,6 +11,7 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.operator.StepStatistics;
 import io.cinder.query.plan.PlanNode;
+import io.cinder.query.plan.ScanTarget;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;

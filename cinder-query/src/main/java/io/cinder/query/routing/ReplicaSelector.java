@@ -16,10 +16,10 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.node.SlowNodePolicy;
 import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
+import io.cinder.query.plan.ScanTarget;
 import io.cinder.query.scan.Backlog;
 import io.cinder.query.scan.ScanPriority;
 import io.cinder.query.scan.ScanRequest;
-import io.cinder.query.view.ViewRewriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -330,7 +330,7 @@ final class ReplicaSelector {
             collector.failScan(error);
             return;
         }
-        if (ViewRewriter.canBaseTableHelp(error)) {
+        if (ViewFallback.canBaseTableHelp(error)) {
             attempt.tablets.forEach(tablet -> tablet.recordUnavailability(attempt.scan.getNodeId()));
             // No retry brings back the lost deltas of a view, and the query can read its table instead.
             if (attempt.tablets.stream().anyMatch(tablet -> tablet.isUnavailableView(this::getReadinessIfStalled))) {

@@ -6,6 +6,7 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.node.SlowNodePolicy;
+import io.cinder.query.plan.ScanTarget;
 import io.cinder.query.scan.Backlog;
 import io.cinder.query.scan.ScanConfig;
 import io.cinder.query.scan.ScanPriority;

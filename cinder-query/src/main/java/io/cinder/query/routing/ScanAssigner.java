@@ -3,6 +3,7 @@ package io.cinder.query.routing;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.cinder.core.id.NodeId;
+import io.cinder.query.plan.ScanTarget;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;

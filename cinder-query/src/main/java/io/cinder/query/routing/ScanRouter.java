@@ -24,6 +24,7 @@ import io.cinder.query.CpuMeter;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
+import io.cinder.query.plan.ScanTarget;
 import io.cinder.query.scan.RemoteRows;
 import io.cinder.query.scan.ScanPriority;
 import io.cinder.query.scan.ScanRequest;

@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.cinder.core.id.NodeId;
+import io.cinder.query.plan.ScanTarget;
 import io.cinder.query.scan.ScanRequest;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -23,6 +23,7 @@ import io.cinder.protocol.metadata.ViewSpread;
 import io.cinder.query.plan.HashKeys;
 import io.cinder.query.plan.PartitionKeys;
 import io.cinder.query.plan.PlanNode;
+import io.cinder.query.plan.ScanTarget;
 import io.cinder.storage.segment.BucketFunction;
 import java.util.ArrayList;
 import java.util.Arrays;

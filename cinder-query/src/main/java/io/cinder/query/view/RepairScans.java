@@ -17,7 +17,7 @@ import io.cinder.query.plan.PartitionKeys;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.plan.Pushdown;
 import io.cinder.query.plan.RowPredicates;
-import io.cinder.query.routing.ScanTarget;
+import io.cinder.query.plan.ScanTarget;
 import io.cinder.query.routing.TabletSelector;
 import io.cinder.sql.expression.Coercions;
 import io.cinder.sql.expression.Expression;

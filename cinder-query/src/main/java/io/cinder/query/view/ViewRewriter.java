@@ -20,7 +20,7 @@ import io.cinder.query.plan.HashKeys;
 import io.cinder.query.plan.PartitionKeys;
 import io.cinder.query.plan.PlanNode;
 import io.cinder.query.plan.Pushdown;
-import io.cinder.query.routing.ScanTarget;
+import io.cinder.query.plan.ScanTarget;
 import io.cinder.query.routing.TabletSelector;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.ExpressionBinder;
@@ -71,16 +71,6 @@ public final class ViewRewriter {
 
     public static String getSnapshotName(String qualifiedTableName, MaterializedView view) {
         return qualifiedTableName + "/" + view.name();
-    }
-
-    /// Returns whether a plan that has read a view and failed could succeed on the base table. Under overload, that
-    /// would only add load.
-    public static boolean canBaseTableHelp(CinderException failure) {
-        return switch (failure.getCode()) {
-            case VERSION_NOT_AVAILABLE, REPLICA_NOT_FOUND, UNREACHABLE, DISK_FAILURE, CORRUPT_DATA -> true;
-            // The keys of removed rows stay in a view, and its sums are added in another order.
-            default -> failure.getCode().getCategory() == ErrorCategory.INVALID_REQUEST;
-        };
     }
 
     public List<TableId> listUsedViewIds() {

@@ -6,6 +6,7 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.metadata.ViewSnapshot;
+import io.cinder.query.plan.ScanTarget;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -14,7 +14,7 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.rpc.Request;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.transport.Address;
-import io.cinder.query.routing.ScanTarget;
+import io.cinder.query.plan.ScanTarget;
 import io.cinder.server.export.ExportRequest.CancelPart;
 import io.cinder.server.export.ExportRequest.PartId;
 import io.cinder.server.export.ExportRequest.PartStatus;

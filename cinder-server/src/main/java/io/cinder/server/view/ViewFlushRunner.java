@@ -18,7 +18,7 @@ import io.cinder.protocol.view.RunViewFlush;
 import io.cinder.protocol.view.RunViewRepair;
 import io.cinder.protocol.view.ViewFlush;
 import io.cinder.query.plan.PlanNode;
-import io.cinder.query.routing.ScanTarget;
+import io.cinder.query.plan.ScanTarget;
 import io.cinder.query.view.BackgroundScanner;
 import io.cinder.query.view.RepairScans;
 import io.cinder.storage.replica.ReplicaReader;

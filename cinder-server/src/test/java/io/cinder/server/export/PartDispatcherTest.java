@@ -17,7 +17,7 @@ import io.cinder.protocol.transport.Address;
 import io.cinder.query.DivisibleResult;
 import io.cinder.query.QueryCancellation;
 import io.cinder.query.plan.PlanNode;
-import io.cinder.query.routing.ScanTarget;
+import io.cinder.query.plan.ScanTarget;
 import io.cinder.server.export.ExportRequest.StartPart;
 import io.cinder.server.export.ExportRequest.UploadedFile;
 import io.cinder.testkit.SimulatedProcess;

@@ -1,4 +1,4 @@
-package io.cinder.query.routing;
+package io.cinder.query.plan;
 
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
