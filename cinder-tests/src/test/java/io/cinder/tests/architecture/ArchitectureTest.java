@@ -5,6 +5,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.google.common.base.Splitter;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -47,6 +48,16 @@ class ArchitectureTest {
                 .resideInAPackage(getPackages(module))
                 .should()
                 .dependOnClassesThat(resideInAPackage("io.cinder..").and(resideOutsideOfPackages(allowedPackages)))
+                .check(CLASSES);
+    }
+
+    /// The packages of `protocol` are exempt: they group messages by topic, and messages embed those of other topics.
+    @Test
+    void packagesHaveNoCycles() {
+        slices().matching("io.cinder.(**)")
+                .should()
+                .beFreeOfCycles()
+                .ignoreDependency(resideInAPackage(getPackages("protocol")), resideInAPackage(getPackages("protocol")))
                 .check(CLASSES);
     }
 
