@@ -138,14 +138,14 @@ public final class ReplicaPlacer {
     }
 
     /// Makes a [Scatter] avoid pairing these nodes again: the slowest source of a rebuild is one that is a peer twice.
-    void recordPeers(List<NodeId> nodeIds) {
+    public void recordPeers(List<NodeId> nodeIds) {
         if (scatter != null) {
             nodeIds.forEach(nodeId -> peers.putAll(nodeId, nodeIds));
         }
     }
 
     /// Like [#placeTablet], and starts with `firstNodeIds`.
-    List<NodeId> completeTablet(List<NodeId> firstNodeIds, int replicaCount) {
+    public List<NodeId> completeTablet(List<NodeId> firstNodeIds, int replicaCount) {
         var nodeIds = new ArrayList<>(firstNodeIds);
         while (nodeIds.size() < replicaCount) {
             nodeIds.add(assignReplica(findBestCandidate(nodeIds).orElseThrow()));
