@@ -35,7 +35,7 @@ public final class BatchFrame {
         return frame.getLong(0);
     }
 
-    static ColumnBatch decodeFrame(ByteBuffer frame) {
+    public static ColumnBatch decodeFrame(ByteBuffer frame) {
         ByteBuffer input = frame.duplicate().position(Long.BYTES);
         var types = new DataType[input.getInt()];
         Arrays.setAll(types, _ -> {
