@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /// Takes each running replica move to its next step, and starts the planned ones for which that leaves room.
 public final class MoveSupervisor implements LeaderTask {
-    /// Keeps one pass's commands within a few milliseconds.
-    static final int TARGET_COMMANDS_PER_PASS = 512;
-
     private final NodeRegistry nodes;
     private final TabletDirectory tablets;
     private final OpenTransactions transactions;
@@ -61,7 +58,7 @@ public final class MoveSupervisor implements LeaderTask {
         Multiset<NodeId> incomingCounts = completeness.countAdvancingMoves(tablets.getIncomingTablets());
         tablets.getIncomingTablets().stream()
                 .flatMap(tablet -> planFinish(tablet.getPlacement(), completeness).stream())
-                .limit(TARGET_COMMANDS_PER_PASS)
+                .limit(MovePlan.TARGET_COMMANDS_PER_PASS)
                 .forEach(finish -> {
                     commands.add(finish);
                     incomingCounts.remove(finish.incoming().holder().nodeId());
@@ -79,7 +76,7 @@ public final class MoveSupervisor implements LeaderTask {
         removalCursor = null;
         int visitedCount = 0;
         for (TabletState tablet : remaining) {
-            if (commands.size() >= TARGET_COMMANDS_PER_PASS || visitedCount++ == TabletDirectory.MAX_TABLETS_PER_TASK) {
+            if (commands.size() >= MovePlan.TARGET_COMMANDS_PER_PASS || visitedCount++ == TabletDirectory.MAX_TABLETS_PER_TASK) {
                 removalCursor = tablet;
                 break;
             }

@@ -31,6 +31,9 @@ import java.util.stream.Collectors;
 /// The moves that this leader has decided but not started, and the placement after them. Each pass starts those that
 /// fit their target's quota, by reason and then in the order in which they were added.
 public final class MovePlan {
+    /// Keeps one pass's commands within a few milliseconds.
+    public static final int TARGET_COMMANDS_PER_PASS = 512;
+
     /// Decommissioning may use half of a node's quota and balancing a quarter, so that a rebuild never waits for them.
     public enum Reason {
         REBUILD(1),
@@ -79,7 +82,7 @@ public final class MovePlan {
             for (Iterator<Move> iterator = queue.iterator();
                     iterator.hasNext()
                             && removedCount < TabletDirectory.MAX_TABLETS_PER_TASK
-                            && commands.size() < MoveSupervisor.TARGET_COMMANDS_PER_PASS; ) {
+                            && commands.size() < TARGET_COMMANDS_PER_PASS; ) {
                 Move move = iterator.next();
                 if (!isPending(move)) {
                     iterator.remove();
