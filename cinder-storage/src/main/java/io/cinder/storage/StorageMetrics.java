@@ -1,9 +1,9 @@
 package io.cinder.storage;
 
 import com.google.common.collect.Lists;
+import io.cinder.storage.compaction.Compactor;
 import io.cinder.storage.health.StorageStatistics;
 import io.cinder.storage.health.StorageStatistics.DiskStatistics;
-import io.cinder.storage.compaction.Compactor;
 import io.cinder.storage.key.KeyTablets;
 import io.cinder.storage.repair.RepairScheduler;
 import io.cinder.storage.replica.PendingStore;

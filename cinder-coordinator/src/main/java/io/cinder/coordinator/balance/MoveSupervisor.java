@@ -76,7 +76,8 @@ public final class MoveSupervisor implements LeaderTask {
         removalCursor = null;
         int visitedCount = 0;
         for (TabletState tablet : remaining) {
-            if (commands.size() >= MovePlan.TARGET_COMMANDS_PER_PASS || visitedCount++ == TabletDirectory.MAX_TABLETS_PER_TASK) {
+            if (commands.size() >= MovePlan.TARGET_COMMANDS_PER_PASS
+                    || visitedCount++ == TabletDirectory.MAX_TABLETS_PER_TASK) {
                 removalCursor = tablet;
                 break;
             }

@@ -17,7 +17,6 @@ import io.cinder.query.operator.ExecutionContext;
 import io.cinder.query.operator.Operator;
 import io.cinder.query.routing.InterruptedResultException;
 import io.cinder.query.routing.ViewFallback;
-import io.cinder.query.view.ViewRewriter;
 import io.cinder.sql.expression.Vectors;
 import io.cinder.sql.planner.PlanningBudget;
 import java.util.ArrayDeque;

@@ -33,11 +33,11 @@ public record ScanTarget(
     private static final TabletId NO_TABLET = new TabletId(0);
 
     /// Returns the target of a fragment that reads only other nodes, and that any of `nodeIds` can run.
-    static ScanTarget ofReducer(TableId tableId, List<NodeId> nodeIds) {
+    public static ScanTarget ofReducer(TableId tableId, List<NodeId> nodeIds) {
         return new ScanTarget(tableId, NO_TABLET, -1, nodeIds, false);
     }
 
-    boolean isReducer() {
+    public boolean isReducer() {
         return version < 0;
     }
 
@@ -61,7 +61,7 @@ public record ScanTarget(
                         remoteRanges);
     }
 
-    ScanTarget withKeyBucket(KeyBucket bucket) {
+    public ScanTarget withKeyBucket(KeyBucket bucket) {
         return new ScanTarget(
                 tableId,
                 tabletId,
@@ -95,7 +95,7 @@ public record ScanTarget(
     }
 
     /// Returns the target that reads the versions of `tabletRanges` from an object store.
-    ScanTarget withRemoteRanges(List<RemoteRange> tabletRanges) {
+    public ScanTarget withRemoteRanges(List<RemoteRange> tabletRanges) {
         if (tabletRanges.isEmpty()) {
             return this;
         }
@@ -107,7 +107,7 @@ public record ScanTarget(
                 tableId, tabletId, version, nodeIds, excludesOwnBucket, versionBounds, viewSnapshot, keyBucket, ranges);
     }
 
-    ScanTarget withNodeIds(List<NodeId> newNodeIds) {
+    public ScanTarget withNodeIds(List<NodeId> newNodeIds) {
         return new ScanTarget(
                 tableId,
                 tabletId,
@@ -121,7 +121,7 @@ public record ScanTarget(
     }
 
     /// Returns whether any node can read it.
-    boolean isEntirelyRemote() {
+    public boolean isEntirelyRemote() {
         return !remoteRanges.isEmpty() && version <= RemoteRange.getLastVersion(remoteRanges);
     }
 
