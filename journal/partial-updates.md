@@ -68,3 +68,8 @@ table with itself already drops all tombstones in one commit, so the manual give
 - A backup reused a tablet whose versions had the same row counts. A revert can change an inherited value and no count, so a tablet with
   partial rows is now always copied.
 - The first version completed row groups of 65,536 rows, whose inherited strings have no bound. Loads now write 2,048.
+- That bounded no bytes: 3,000 rows of 60 KB still made a column unreadable with a heap of 768 MB. A loader cannot know what its rows
+  inherit, and a reader needs the row groups before it reads any. So each key index now counts its strings by column and by power of two of
+  their lengths, and a view divides the incomplete row groups until the longest strings that they could inherit fit 4 MiB. The maximum
+  length alone would have let one string of 1 MB divide every load into slices of four rows. Measuring the real sizes would have made the
+  first lookup complete a whole load.

@@ -79,6 +79,11 @@ public record TableSchema(
         return requireNonNull(getMergeRule().replaceColumns(), "The schema is not that of a key table");
     }
 
+    /// Returns whether a partial row of this key table can omit the column.
+    public boolean isInheritable(int columnId) {
+        return columnId >= 0 && !getReplaceColumns().isHidden(columnId) && !sortColumnIds.contains(columnId);
+    }
+
     public Optional<Column> findSequenceColumn() {
         return Optional.ofNullable(getMergeRule().replaceColumns())
                 .map(ReplaceColumns::sequenceColumnId)

@@ -4,6 +4,7 @@ import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.schema.Column;
 import io.cinder.storage.segment.ColumnChunk;
+import io.cinder.storage.segment.RowGroupSlices;
 import io.cinder.storage.segment.VersionSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,7 +20,7 @@ final class CompletedChunkCache implements AutoCloseable {
 
     /// @param versions the effective ones of the segment
     /// @param revertedVersions those of the tablet, up to the last of `versions`
-    record Key(VersionSet versions, VersionSet revertedVersions, int rowGroupIndex, Column column) {}
+    record Key(VersionSet versions, VersionSet revertedVersions, RowGroupSlices.Slice slice, Column column) {}
 
     CompletedChunkCache(MemoryPool pool) {
         this.pool = pool;

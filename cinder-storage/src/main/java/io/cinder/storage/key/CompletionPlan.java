@@ -6,8 +6,6 @@ import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.Int128Vector;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.batch.StringVector;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.schema.Column;
@@ -89,7 +87,7 @@ final class CompletionPlan {
         MemoryPool pool =
                 batch.getFirst().donor().segment().getCompletedChunks().getPool();
         try (MemoryReservation memory = pool.openReservation("the inherited values of a column")) {
-            copyValues(column, listCopies(column, values), values, memory, pool.getLimitBytes());
+            copyValues(column, listCopies(column, values), values, memory);
             ColumnChunk.encodeChunks(values, endRows, consumer);
         }
     }
@@ -106,9 +104,10 @@ final class CompletionPlan {
         var rank = new RowRank();
         var key = new EncodedKey();
         long checkedVersion = 0;
-        for (int row = 0; row < rowGroup.getRowCount(); row++) {
-            cursor.moveToRow(rowGroup.index(), row);
-            ColumnMask mask = flags.findMask(rowGroup.index(), row);
+        for (int offset = 0; offset < rowGroup.getRowCount(); offset++) {
+            int row = rowGroup.slice().startRow() + offset;
+            cursor.moveToRow(rowGroup.getIndex(), row);
+            ColumnMask mask = flags.findMask(rowGroup.getIndex(), row);
             if (mask == null || !cursor.readRank(rank) || rank.getVersion() <= donor.completeVersion()) {
                 continue;
             }
@@ -120,9 +119,9 @@ final class CompletionPlan {
                 key = new EncodedKey();
                 cursor.copyKey(key);
             }
-            targets.add(new Target(key, rank.getVersion(), startRow + row));
-            masks[startRow + row] = mask;
-            tombstones.set(startRow + row, flags.isTombstone(rowGroup.index(), row));
+            targets.add(new Target(key, rank.getVersion(), startRow + offset));
+            masks[startRow + offset] = mask;
+            tombstones.set(startRow + offset, flags.isTombstone(rowGroup.getIndex(), row));
         }
     }
 
@@ -141,7 +140,11 @@ final class CompletionPlan {
                 step.rank().writeSequence((LongVector) values, row);
             } else if (step == null || step.isTombstone() || tombstones.get(row)) {
                 RowGroup own = batch.get(batchIndex);
-                copies.add(new Copy(own.donor().segment(), own.index(), row - getStartRow(batchIndex), row));
+                copies.add(new Copy(
+                        own.donor().segment(),
+                        own.getIndex(),
+                        own.slice().startRow() + row - getStartRow(batchIndex),
+                        row));
             } else {
                 KeyFold.Change origin = steps.get(origins[stepIndexes[row]]);
                 if (origin.setsColumn(column)) {
@@ -176,8 +179,7 @@ final class CompletionPlan {
     }
 
     /// Holds one chunk at a time.
-    private static void copyValues(
-            Column column, List<Copy> copies, ColumnVector values, MemoryReservation memory, long limitBytes) {
+    private static void copyValues(Column column, List<Copy> copies, ColumnVector values, MemoryReservation memory) {
         Map<List<Object>, List<Copy>> copiesByChunk = new LinkedHashMap<>();
         copies.forEach(copy -> copiesByChunk
                 .computeIfAbsent(List.of(copy.segment(), copy.rowGroupIndex()), _ -> new ArrayList<>())
@@ -199,7 +201,7 @@ final class CompletionPlan {
                 copyValue(block, copy.sourceRow() - startRow, values, copy.targetRow(), targetCodes);
             }
             if (values instanceof StringVector strings) {
-                reserveStrings(column, strings.getDictionary().getSizeBytes(), memory, limitBytes);
+                memory.forceAddBytes(strings.getDictionary().getSizeBytes() - memory.getSizeBytes());
             }
         }
     }
@@ -224,15 +226,5 @@ final class CompletionPlan {
                             return strings.getDictionary().getEntryCount() - 1;
                         });
         }
-    }
-
-    private static void reserveStrings(Column column, long sizeBytes, MemoryReservation memory, long limitBytes) {
-        if (sizeBytes > limitBytes) {
-            throw new CinderException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "The strings of column '%s' that the rows of one partial update inherit exceed limitBytes=%d; revert it, and send fewer rows for each load"
-                            .formatted(column.name(), limitBytes));
-        }
-        memory.forceAddBytes(sizeBytes - memory.getSizeBytes());
     }
 }

@@ -7,6 +7,7 @@ import io.cinder.storage.key.SegmentHandle.KeyRowset;
 import io.cinder.storage.segment.KeyIndex;
 import io.cinder.storage.segment.ResolutionStamp.Kind;
 import io.cinder.storage.segment.RowBitmap;
+import io.cinder.storage.segment.RowMask;
 import io.cinder.storage.segment.Segment;
 import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.segment.SegmentVersion;
@@ -84,16 +85,16 @@ final class KeyRewrites {
             for (SegmentSelection selection : winners) {
                 Segment segment = selection.segment();
                 KeyIndex index = segment.openKeyIndex();
+                RowMask withoutTombstones = segment.convertMask(index::readRowsWithoutTombstones);
                 List<RowBitmap> upsertRows = new ArrayList<>();
                 List<RowBitmap> tombstoneRows = new ArrayList<>();
                 for (int rowGroupIndex = 0; rowGroupIndex < segment.getRowGroupCount(); rowGroupIndex++) {
                     int rowCount = segment.getRowCount(rowGroupIndex);
-                    long[] flags = RowBitmap.allocateWords(rowCount);
-                    index.readTombstones(rowGroupIndex, flags);
+                    RowBitmap flags = RowBitmap.copyOf(withoutTombstones.openRowGroup(rowGroupIndex), rowCount);
                     RowBitmap rows =
                             RowBitmap.copyOf(requireNonNull(selection.mask()).openRowGroup(rowGroupIndex), rowCount);
-                    upsertRows.add(rows.intersect(new RowBitmap(flags)));
-                    tombstoneRows.add(rows.intersect(new RowBitmap(flags).invert()));
+                    upsertRows.add(rows.intersect(flags));
+                    tombstoneRows.add(rows.intersect(flags.invert()));
                     tombstoneCount += rowCount - tombstoneRows.getLast().countHiddenRows(0, rowCount);
                 }
                 if (index.countTombstones() < segment.getRowCount()) {

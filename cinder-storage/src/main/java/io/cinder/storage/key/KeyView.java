@@ -137,10 +137,11 @@ final class KeyView {
             if (!includesTombstones && segment.hasOnlyTombstones()) {
                 continue;
             }
+            Segment completed = completer.openSegment(segment);
             selections.add(new SegmentSelection(
-                    completer.openSegment(segment),
+                    completed,
                     source.versions(),
-                    index -> openRowGroup(segment, index, includesTombstones)));
+                    completed.convertMask(index -> openRowGroup(segment, index, includesTombstones))));
         }
         return selections;
     }
@@ -170,9 +171,9 @@ final class KeyView {
             List<RowBitmap> bitmaps = readWinners(segment, () -> {});
             List<RowBitmap> inverted = bitmaps.stream().map(RowBitmap::invert).toList();
             Segment completed = completer.openSegment(segment);
-            winners.add(new SegmentSelection(completed, effective, bitmaps::get));
+            winners.add(new SegmentSelection(completed, effective, completed.convertMask(bitmaps::get)));
             if (hasLosers(segment, bitmaps)) {
-                losers.add(new SegmentSelection(completed, effective, inverted::get));
+                losers.add(new SegmentSelection(completed, effective, completed.convertMask(inverted::get)));
             }
         }
         VersionSet reverted = segment.getVersions().subtract(effective);

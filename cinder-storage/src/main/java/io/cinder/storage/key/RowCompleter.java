@@ -3,15 +3,20 @@ package io.cinder.storage.key;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import com.google.common.base.Utf8;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.schema.Column;
+import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.storage.segment.ColumnChunk;
 import io.cinder.storage.segment.ComputedChunks;
 import io.cinder.storage.segment.ResolutionStamp;
+import io.cinder.storage.segment.RowGroupSlices;
+import io.cinder.storage.segment.RowGroupSlices.Slice;
 import io.cinder.storage.segment.Segment;
+import io.cinder.storage.segment.StringLengths;
 import io.cinder.storage.segment.VersionSet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,14 +30,22 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A merge stores those values, and keeps the mask. They hold for as long as the reverts up to the row's version are
 /// those of the segment's stamp. Any other partial row is *incomplete*, and is read through a [CompletionPlan].
+///
+/// A load does not know the size of what its rows inherit. So the [StringLengths] of all segments decide into how many
+/// slices its row groups are divided for their readers.
 final class RowCompleter {
     /// Small segments are completed together, because each reads nearly all row groups of the large ones.
     private static final int MAX_BATCH_ROW_COUNT = 1 << 16;
 
+    /// Bounds the inherited strings of a slice, unless it has one row. That is twice the limit of a stored row group,
+    /// as the bound is up to twice their size.
+    private static final int MAX_SLICE_STRING_BYTES = 4 << 20;
+
     private final TableSchema schema;
     private final VersionSet revertedVersions;
     private final List<KeySegment> segments;
-    private final Map<KeySegment, Donor> incomplete = new LinkedHashMap<>();
+    private final Map<KeySegment, Chunks> incomplete = new LinkedHashMap<>();
+    private final StringLengths stringLengths;
 
     /// The segments that may have a row from which an incomplete one inherits.
     private final List<Donor> donors = new ArrayList<>();
@@ -41,9 +54,13 @@ final class RowCompleter {
     /// @param completeVersion its rows up to this version have valid values in all columns
     record Donor(KeySegment segment, VersionSet versions, long completeVersion) {}
 
-    record RowGroup(Donor donor, int index) {
+    record RowGroup(Donor donor, Slice slice) {
+        int getIndex() {
+            return slice.rowGroupIndex();
+        }
+
         int getRowCount() {
-            return donor.segment().getSegment().getRowCount(index);
+            return slice.rowCount();
         }
     }
 
@@ -52,6 +69,7 @@ final class RowCompleter {
         this.schema = schema;
         this.segments = segments;
         revertedVersions = view.getRevertedVersions();
+        List<Donor> incompleteDonors = new ArrayList<>();
         long firstIncompleteVersion = Long.MAX_VALUE;
         for (KeySegment segment : segments) {
             if (segment.getIndex().hasPartialRows()) {
@@ -59,12 +77,12 @@ final class RowCompleter {
                 VersionSet versions =
                         donor.versions().subtract(KeyView.limitVersions(donor.versions(), donor.completeVersion()));
                 if (!versions.isEmpty()) {
-                    incomplete.put(segment, donor);
+                    incompleteDonors.add(donor);
                     firstIncompleteVersion = Math.min(firstIncompleteVersion, versions.getMinVersion());
                 }
             }
         }
-        for (KeySegment segment : incomplete.isEmpty() ? List.<KeySegment>of() : segments) {
+        for (KeySegment segment : incompleteDonors.isEmpty() ? List.<KeySegment>of() : segments) {
             // A merge also completes the rows of other buckets, which are history whether or not they are superseded.
             boolean isSuperseded = view.isHistory(segment)
                     && view.getStampedVersion(segment) < firstIncompleteVersion
@@ -75,6 +93,9 @@ final class RowCompleter {
                 donors.add(createDonor(segment, view));
             }
         }
+        stringLengths = sumStringLengths();
+        int sliceRowCount = stringLengths.computeMaxRowCount(MAX_BATCH_ROW_COUNT, MAX_SLICE_STRING_BYTES);
+        incompleteDonors.forEach(donor -> incomplete.put(donor.segment(), new Chunks(donor, sliceRowCount)));
     }
 
     boolean hasIncompleteRows() {
@@ -87,19 +108,20 @@ final class RowCompleter {
 
     /// Returns the rows of `segment` with the values that they inherit.
     Segment openSegment(KeySegment segment) {
-        Donor donor = incomplete.get(segment);
-        return donor == null ? segment.getSegment() : segment.getSegment().withChunks(new Chunks(donor));
+        Chunks chunks = incomplete.get(segment);
+        return chunks == null ? segment.getSegment() : segment.getSegment().withChunks(chunks);
     }
 
-    /// Returns the sequence values of a row group, or null if its key index has them.
+    /// Returns the sequence values of a stored row group, or null if its key index has them.
     @Nullable
     LongVector readSequences(KeySegment segment, int rowGroupIndex) {
-        Donor donor = incomplete.get(segment);
-        Column sequence = donor == null ? null : schema.findSequenceColumn().orElse(null);
-        if (donor == null || sequence == null) {
+        Chunks chunks = incomplete.get(segment);
+        Column sequence = chunks == null ? null : schema.findSequenceColumn().orElse(null);
+        if (chunks == null || sequence == null) {
             return null;
         }
-        var rowGroup = new RowGroup(donor, rowGroupIndex);
+        var rowGroup = new RowGroup(
+                chunks.donor, new Slice(rowGroupIndex, 0, segment.getSegment().getRowCount(rowGroupIndex)));
         if (!inheritsColumn(rowGroup, sequence)) {
             return null;
         }
@@ -120,15 +142,31 @@ final class RowCompleter {
         return new Donor(segment, view.getEffectiveVersions(segment), completeVersion);
     }
 
-    private boolean isInheritable(int columnId) {
-        return columnId >= 0
-                && !schema.getReplaceColumns().isHidden(columnId)
-                && !schema.sortColumnIds().contains(columnId);
+    /// Returns the lengths of all strings that a row can inherit.
+    private StringLengths sumStringLengths() {
+        var total = new StringLengths();
+        for (Donor donor : donors) {
+            Segment segment = donor.segment().getSegment();
+            StringLengths lengths = donor.segment().getIndex().decodeStringLengths();
+            for (Column column : schema.columns()) {
+                if (column.type().getPhysicalType() != PhysicalType.STRING) {
+                    continue;
+                }
+                Column stored = column.findEarlierForm(segment.getNextColumnId());
+                if (stored != null) {
+                    total.addColumn(column.id(), lengths, stored.id());
+                } else if (column.defaultValue() != null) {
+                    total.addEntries(
+                            column.id(), Utf8.encodedLength(column.defaultValue()), segment.getRowGroupCount());
+                }
+            }
+        }
+        return total;
     }
 
     private boolean inheritsColumn(RowGroup rowGroup, Column column) {
-        return isInheritable(column.id())
-                && rowGroup.donor().segment().listMasks(rowGroup.index(), schema).stream()
+        return schema.isInheritable(column.id())
+                && rowGroup.donor().segment().listMasks(rowGroup.getIndex(), schema).stream()
                         .anyMatch(mask -> !mask.containsColumn(column));
     }
 
@@ -166,13 +204,14 @@ final class RowCompleter {
     /// Returns `first`, and the other row groups of small segments that need `column` and can keep the result.
     private List<RowGroup> selectBatch(RowGroup first, Column column) {
         List<RowGroup> batch = new ArrayList<>(List.of(first));
-        long remainingCount = Math.min(MAX_BATCH_ROW_COUNT, getCache(first).getFreeBytes() / estimateRowBytes())
+        long freeBytes = getCache(first).getFreeBytes();
+        long remainingCount = Math.min(
+                        stringLengths.computeMaxRowCount(MAX_BATCH_ROW_COUNT, freeBytes),
+                        freeBytes / estimateRowBytes())
                 - first.getRowCount();
-        for (Donor donor : incomplete.values()) {
-            for (int index = 0;
-                    isSmall(donor) && index < donor.segment().getSegment().getRowGroupCount();
-                    index++) {
-                var other = new RowGroup(donor, index);
+        for (Chunks chunks : incomplete.values()) {
+            for (int index = 0; isSmall(chunks.donor) && index < chunks.slices.getCount(); index++) {
+                var other = new RowGroup(chunks.donor, chunks.slices.getSlice(index));
                 if (!other.equals(first)
                         && other.getRowCount() <= remainingCount
                         && getCache(other).findChunk(createCacheKey(other, column)) == null
@@ -196,7 +235,7 @@ final class RowCompleter {
     private CompletedChunkCache.Key createCacheKey(RowGroup rowGroup, Column column) {
         VersionSet versions = rowGroup.donor().versions();
         return new CompletedChunkCache.Key(
-                versions, KeyView.limitVersions(revertedVersions, versions.getMaxVersion()), rowGroup.index(), column);
+                versions, KeyView.limitVersions(revertedVersions, versions.getMaxVersion()), rowGroup.slice(), column);
     }
 
     private long estimateRowBytes() {
@@ -229,26 +268,37 @@ final class RowCompleter {
 
     private final class Chunks implements ComputedChunks {
         private final Donor donor;
+        private final RowGroupSlices slices;
 
-        Chunks(Donor donor) {
+        Chunks(Donor donor, int sliceRowCount) {
             this.donor = donor;
+            slices = new RowGroupSlices(donor.segment().getSegment(), sliceRowCount);
+        }
+
+        @Override
+        public RowGroupSlices getSlices() {
+            return slices;
         }
 
         @Override
         public boolean changesColumn(int columnId) {
-            return isInheritable(columnId);
+            return schema.isInheritable(columnId);
         }
 
         @Override
-        public List<ColumnChunk> readChunks(int rowGroupIndex, List<Column> columns) {
-            var rowGroup = new RowGroup(donor, rowGroupIndex);
+        public List<ColumnChunk> readChunks(int sliceIndex, List<Column> columns) {
+            Slice slice = slices.getSlice(sliceIndex);
+            var rowGroup = new RowGroup(donor, slice);
             List<Column> inherited = columns.stream()
                     .filter(column -> inheritsColumn(rowGroup, column))
                     .toList();
             Map<Column, ColumnChunk> chunks = inherited.isEmpty() ? Map.of() : completeChunks(rowGroup, inherited);
             return columns.stream()
                     .map(column -> requireNonNullElseGet(
-                            chunks.get(column), () -> donor.segment().readChunk(rowGroupIndex, column)))
+                            chunks.get(column),
+                            () -> donor.segment()
+                                    .readChunk(slice.rowGroupIndex(), column)
+                                    .sliceRows(column.type(), slice.startRow(), slice.rowCount())))
                     .toList();
         }
 
@@ -262,8 +312,9 @@ final class RowCompleter {
 
         @Override
         public long estimateMaxRowGroupBytes() {
-            Segment segment = donor.segment().getSegment();
-            return segment.getMaxRowGroupBytes() + segment.getRowCount(0) * estimateRowBytes();
+            int rowCount = slices.getMaxRowCount();
+            return donor.segment().getSegment().getMaxRowGroupBytes()
+                    + Math.max(rowCount * estimateRowBytes(), stringLengths.computeMaxBytes(rowCount));
         }
     }
 }

@@ -100,6 +100,18 @@ public final class ColumnChunk {
         }
     }
 
+    /// Returns a chunk of `count` of its rows from `startRow` on.
+    public ColumnChunk sliceRows(DataType type, int startRow, int count) {
+        if (count == rowCount) {
+            return this;
+        }
+        ColumnVector values = ColumnVector.create(type, count);
+        decodeRows(startRow, startRow + count, values);
+        var slice = new ColumnChunk[1];
+        encodeChunks(values, new int[] {count}, (chunk, _) -> slice[0] = chunk);
+        return slice[0];
+    }
+
     private static Block[] createBlocks(int rowCount, IntFunction<Block> createBlockOfSize) {
         Block[] blocks = new Block[Math.ceilDiv(rowCount, Segment.BLOCK_ROW_COUNT)];
         for (int index = 0; index < blocks.length; index++) {
@@ -201,6 +213,11 @@ public final class ColumnChunk {
     @Nullable
     ByteReader openDictionary() {
         return bytes.length == 0 ? null : new ByteReader(bytes, dictionaryPosition);
+    }
+
+    /// Requires a stored chunk.
+    void readDictionaryLengths(DictionaryCodec.LengthConsumer consumer) {
+        DictionaryCodec.readLengths(new ByteReader(bytes, dictionaryPosition), allocateScratch(), consumer);
     }
 
     int getDictionaryEntryCount() {

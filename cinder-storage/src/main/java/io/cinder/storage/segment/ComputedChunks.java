@@ -8,8 +8,11 @@ public interface ComputedChunks {
     /// Returns false if the stored chunks and bounds of the column hold.
     boolean changesColumn(int columnId);
 
+    /// Returns the row groups that its readers see.
+    RowGroupSlices getSlices();
+
     /// It blocks.
-    List<ColumnChunk> readChunks(int rowGroupIndex, List<Column> columns);
+    List<ColumnChunk> readChunks(int sliceIndex, List<Column> columns);
 
     /// Returns the highest of the segments from which the values derive.
     int getNextColumnId();

@@ -67,6 +67,33 @@ final class DictionaryCodec {
         return count * (prefixLength + Integer.BYTES) + suffixBytes;
     }
 
+    interface LengthConsumer {
+        void acceptEntries(int length, int entryCount);
+    }
+
+    /// Passes the lengths of the encoded entries to `consumer`, without decoding their bytes.
+    static void readLengths(ByteReader input, long[] block, LengthConsumer consumer) {
+        int count = input.readCount();
+        if (count == 0) {
+            return;
+        }
+        int prefixLength = input.readCount();
+        input.skipBytes(prefixLength);
+        if (input.readByte() == WORDS) {
+            consumer.acceptEntries(prefixLength + input.readByte(), count);
+            return;
+        }
+        input.readCount();
+        input.skipBytes(input.readCount());
+        for (int start = 0; start < count; start += Segment.BLOCK_ROW_COUNT) {
+            int blockSize = Segment.getBlockSize(start, count);
+            PackedIntegers.read(input, blockSize).decodeValues(input.getBytes(), block, 0);
+            for (int index = 0; index < blockSize; index++) {
+                consumer.acceptEntries(prefixLength + (int) block[index], 1);
+            }
+        }
+    }
+
     /// Appends the encoded entries to `target`.
     static void readEntries(ByteReader input, StringDictionary target, long[] block) {
         int count = input.readCount();

@@ -15,7 +15,7 @@ import java.util.BitSet;
 ///     Directory  := lastKeys:SortedKeys pageOffset:int32{pageCount + 1} checksum:int32
 ///     Tombstones := word:int64{ceil(rowCount / 64)} checksum:int32
 ///     Header     := lastKeys:SortedKeys (pagesLength:varint directoryLength:varint tombstoneCount:varint
-///                   partialRowCount:varint)* firstHash:varint hashStep:varint
+///                   partialRowCount:varint)* firstHash:varint hashStep:varint StringLengths
 ///
 /// A directory has the last key of each page, and the header that of each row group. Methods named `read` may block.
 public final class KeyIndex {
@@ -29,6 +29,8 @@ public final class KeyIndex {
     private final int[] directoryLengths;
     private final int[] tombstoneCounts;
     private final KeyHashSpread hashSpread;
+    private final byte[] header;
+    private final int stringLengthsPosition;
     private final BitSet partialRowGroups = new BitSet();
 
     /// The pages of one row group.
@@ -70,6 +72,13 @@ public final class KeyIndex {
             partialRowGroups.set(index, input.readCount() > 0);
         }
         hashSpread = new KeyHashSpread(input.readVarint(), input.readVarint());
+        this.header = input.getBytes();
+        stringLengthsPosition = input.getPosition();
+    }
+
+    /// Returns those of the columns that a partial row can inherit.
+    public StringLengths decodeStringLengths() {
+        return StringLengths.read(new ByteReader(header, stringLengthsPosition));
     }
 
     public KeyHashSpread getHashSpread() {
@@ -124,6 +133,12 @@ public final class KeyIndex {
         for (int index = 0; index < words.length; index++) {
             words[index] |= Words.readWord(input.getBytes(), input.getPosition() + Long.BYTES * index);
         }
+    }
+
+    public RowBitmap readRowsWithoutTombstones(int rowGroupIndex) {
+        long[] words = RowBitmap.allocateWords(footer.rowCounts()[rowGroupIndex]);
+        readTombstones(rowGroupIndex, words);
+        return new RowBitmap(words);
     }
 
     /// Returns consecutive pages for [#parsePage], by the offsets of their [Directory].

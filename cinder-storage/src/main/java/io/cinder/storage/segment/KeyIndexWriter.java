@@ -9,6 +9,7 @@ import io.cinder.core.batch.StringDictionary;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.core.schema.KeyBucket;
+import io.cinder.core.schema.PhysicalType;
 import io.cinder.core.schema.ReplaceColumns;
 import io.cinder.core.schema.TableSchema;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ final class KeyIndexWriter {
     private final ByteWriter pageOffsets = new ByteWriter();
     private final ByteWriter rowGroupEntries = new ByteWriter();
 
+    private StringLengths stringLengths = new StringLengths();
     private EncodedKey key = new EncodedKey();
     private EncodedKey previousKey = new EncodedKey();
     private @Nullable KeyHashSpread spread;
@@ -42,6 +44,7 @@ final class KeyIndexWriter {
         lastRowGroupKeys.clear();
         rowGroupEntries.setPosition(0);
         spread = null;
+        stringLengths = new StringLengths();
         previousKey.encodeRow(new ColumnVector[0], 0);
     }
 
@@ -106,6 +109,7 @@ final class KeyIndexWriter {
             writeWords(tombstoneWords, tombstoneWordCount, output);
         }
         output.writeChecksum(chunkStart);
+        addStringLengths(schema, chunks);
     }
 
     byte[] encodeHeader() {
@@ -114,7 +118,17 @@ final class KeyIndexWriter {
         header.writeBytes(rowGroupEntries.getBytes(), 0, rowGroupEntries.getPosition());
         header.writeVarint(spread == null ? 0 : spread.first());
         header.writeVarint(spread == null ? 0 : spread.step());
+        stringLengths.write(header);
         return header.copyContents();
+    }
+
+    private void addStringLengths(TableSchema schema, IntFunction<ColumnChunk> chunks) {
+        for (int index = 0; index < schema.columns().size(); index++) {
+            Column column = schema.columns().get(index);
+            if (column.type().getPhysicalType() == PhysicalType.STRING && schema.isInheritable(column.id())) {
+                stringLengths.addChunk(column.id(), chunks.apply(index));
+            }
+        }
     }
 
     private void addHashes(TableSchema schema, ColumnVector[] keyVectors, int rowCount) {

@@ -24,7 +24,7 @@ record RowGroup(int from, int to, int[] chunkOffsets, int[] chunkLengths, int[] 
     /// A merge holds several copies of the strings of each row group.
     static final int MAX_STRING_BYTES = 2 << 20;
 
-    /// The values that incomplete partial rows inherit are computed a row group at a time, and may be long strings.
+    /// A lookup of one incomplete partial row computes the inherited values of its whole row group.
     private static final int MAX_INCOMPLETE_ROW_COUNT = 2 * Segment.BLOCK_ROW_COUNT;
 
     static int getMaxRowCount(int columnCount) {

@@ -88,9 +88,15 @@ public final class Segment {
         return new Segment(source, footer, new SegmentVersion(version, transactionId, getRowCount()), null);
     }
 
-    /// Returns the same rows with the values of `chunks`.
+    /// Returns the same rows with the values and the row groups of `chunks`. The [KeyIndex] keeps the stored row
+    /// groups.
     public Segment withChunks(ComputedChunks chunks) {
         return new Segment(source, footer, binding, chunks);
+    }
+
+    /// Converts a mask of the stored row groups to one of this segment's.
+    public RowMask convertMask(RowMask stored) {
+        return computed == null ? stored : computed.getSlices().sliceMask(stored);
     }
 
     public long getSizeBytes() {
@@ -111,7 +117,9 @@ public final class Segment {
     }
 
     public int getRowCount(int rowGroupIndex) {
-        return footer.rowCounts()[rowGroupIndex];
+        return computed == null
+                ? footer.rowCounts()[rowGroupIndex]
+                : computed.getSlices().getSlice(rowGroupIndex).rowCount();
     }
 
     public int getNextColumnId() {
@@ -123,7 +131,9 @@ public final class Segment {
     }
 
     public int getRowGroupCount() {
-        return footer.rowCounts().length;
+        return computed == null
+                ? footer.rowCounts().length
+                : computed.getSlices().getCount();
     }
 
     /// Returns 0 for a load segment that is not bound.
@@ -195,12 +205,12 @@ public final class Segment {
     public BitSet selectRowGroups(List<KeyRange> ranges) {
         var rowGroups = new BitSet();
         if (overlapsRanges(ranges)) {
-            rowGroups.set(0, getRowGroupCount());
+            rowGroups.set(0, footer.rowCounts().length);
             for (KeyRange range : ranges) {
                 footer.keyBounds().excludeRowGroups(range, rowGroups);
             }
         }
-        return rowGroups;
+        return convertRowGroups(rowGroups);
     }
 
     /// Returns false if the column bounds exclude one of `ranges`.
@@ -224,7 +234,11 @@ public final class Segment {
         var rowGroups = new BitSet();
 
         footer.hashIndex().addRowGroups(source, footer.getHashIndexOffset(), hashes, rowGroups);
-        return rowGroups;
+        return convertRowGroups(rowGroups);
+    }
+
+    private BitSet convertRowGroups(BitSet stored) {
+        return computed == null ? stored : computed.getSlices().selectSlices(stored);
     }
 
     /// Returns the versions in ascending order.
@@ -246,7 +260,11 @@ public final class Segment {
         int columnIndex = footer.findColumnIndex(column.id());
         return columnIndex < 0
                 ? DecimalWidener.estimateSizeBytes(column, getRowCount(rowGroupIndex))
-                : getChunkLength(rowGroupIndex, columnIndex);
+                : getChunkLength(
+                        computed == null
+                                ? rowGroupIndex
+                                : computed.getSlices().getSlice(rowGroupIndex).rowGroupIndex(),
+                        columnIndex);
     }
 
     /// Returns whether the segment stores the values of a column that `schema` has dropped.
@@ -291,7 +309,7 @@ public final class Segment {
     /// Reads every byte again and verifies it.
     public void verifyChecksums() {
         int columnCount = SegmentFooter.read(source).columnIds().length;
-        for (int rowGroupIndex = 0; rowGroupIndex < getRowGroupCount(); rowGroupIndex++) {
+        for (int rowGroupIndex = 0; rowGroupIndex < footer.rowCounts().length; rowGroupIndex++) {
             ChunkBytes bytes = readChunkBytes(rowGroupIndex, 0, columnCount);
             for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
                 openChunk(bytes, columnIndex);

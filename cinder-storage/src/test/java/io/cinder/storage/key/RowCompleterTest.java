@@ -78,6 +78,9 @@ class RowCompleterTest {
     private int startRevertCount;
     private int erasureCount;
 
+    /// One instance of each note keeps the model small.
+    private List<String> notes = createNotes(0);
+
     @Test
     void returnsRowsOfModelThroughMergesRevertsSplitsAndErasures() throws IOException {
         int totalErasureCount = 0;
@@ -104,6 +107,46 @@ class RowCompleterTest {
     }
 
     @Test
+    void returnsRowsOfModelFromDividedRowGroups() throws IOException {
+        for (int seed = 0; seed < 4; seed++) {
+            var test = new RowCompleterTest();
+            test.notes = createNotes(140_000);
+            test.runSteps(seed, /* stepCount= */ 20, /* keyCount= */ 60, /* maxRowCount= */ 80);
+        }
+    }
+
+    @Test
+    void boundsInheritedStringsOfEachRowGroup() {
+        notes = createNotes(250_000);
+        addLoad(createLoad(COLUMNS, 100, 60, 0));
+        notes = createNotes(0);
+        addLoad(createLoad(List.of(COLUMNS.get(0), COLUMNS.get(2)), 100, 300, 0));
+
+        Segment completed = createView(2, reverts).getCompleter().openSegment(segments.getLast());
+
+        for (int index = 0; index < completed.getRowGroupCount(); index++) {
+            assertThat(completed.readChunk(index, COLUMNS.get(3)).getDictionarySizeBytes())
+                    .isLessThanOrEqualTo(Math.min(4 << 20, completed.getMaxRowGroupBytes()));
+        }
+        checkView(2, reverts, bucket, "with long strings");
+    }
+
+    @Test
+    void keepsRowGroupsWhenOnlyFewStringsAreLong() {
+        addLoad(createLoad(COLUMNS, 5_000, 5_000, 0));
+        notes = createNotes(900_000);
+        addLoad(createLoad(COLUMNS, 5_000, 3, 0));
+        notes = createNotes(0);
+        addLoad(createLoad(List.of(COLUMNS.get(0), COLUMNS.get(2)), 5_000, 2_000, 0));
+
+        assertThat(createView(3, reverts)
+                        .getCompleter()
+                        .openSegment(segments.getLast())
+                        .getRowGroupCount())
+                .isOne();
+    }
+
+    @Test
     void refusesToCompleteRowsWhosePredecessorsAreErased() {
         addLoad(createLoad(COLUMNS, 1, 1, 0));
         addLoad(createLoad(COLUMNS.subList(0, 3), 1, 20, 0));
@@ -111,6 +154,12 @@ class RowCompleterTest {
 
         assertThatThrownBy(() -> readRows(createView(2, reverts))).hasMessageContaining("has erased");
         assertThat(segments.getLast().isObsolete()).isTrue();
+    }
+
+    private static List<String> createNotes(int paddingLength) {
+        return IntStream.range(0, 40)
+                .mapToObj(index -> "note-" + index + "x".repeat(paddingLength))
+                .toList();
     }
 
     private static TableSchema createSchema(boolean hasSequence) {
@@ -163,7 +212,7 @@ class RowCompleterTest {
                     (long) random.nextInt(keyCount),
                     random.nextInt(10) == 0 ? null : loads.size() + random.nextLong(-4, 5),
                     value,
-                    value % 5 == 0 ? null : "note-" + value % 40,
+                    value % 5 == 0 ? null : notes.get((int) value % notes.size()),
                     value % 7 == 0 ? null : BigDecimal.valueOf(value).pow(5),
                     START_TIME.minusSeconds(value));
             if (keys.add((Long) values.getFirst()) || readVersion == 0) {

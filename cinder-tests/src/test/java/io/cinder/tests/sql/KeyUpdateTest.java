@@ -1,6 +1,7 @@
 package io.cinder.tests.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +19,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -165,6 +167,30 @@ class KeyUpdateTest {
         cluster.runBackupJob(database, "RESTORE SNAPSHOT reverted FROM " + repository);
         assertThat(query(SELECT_ALL)).containsExactly("1|a|19|x", "2|c|19|y");
         query("DROP REPOSITORY " + repository);
+    }
+
+    @Test
+    void inheritsMoreStringBytesThanFitInMemory() {
+        database = cluster.createDatabase(STOCK);
+        int rowCount = 1_600;
+        for (int start = 0; start < rowCount; start += 200) {
+            String rows = IntStream.range(start, start + 200)
+                    .mapToObj(id -> "%1$d,a,0,%1$04d%2$s\n".formatted(id, "x".repeat(59_996)))
+                    .collect(joining());
+            cluster.sendRequest(0, RawRequest.ofPush(database, "stock", "rows_" + start, UTF_8.encode(rows)))
+                    .requireSuccess("The push");
+        }
+
+        pushPartial(
+                "partial",
+                "id,units",
+                IntStream.range(0, rowCount).mapToObj(id -> id + ",1\n").collect(joining()));
+
+        String totals = "SELECT SUM(units), SUM(LENGTH(note)) FROM stock WHERE CAST(LEFT(note, 4) AS INT) = id";
+        assertThat(query(totals)).containsExactly("1600|96000000");
+        assertThat(query("SELECT LEFT(note, 5) FROM stock WHERE id = 1234")).containsExactly("1234x");
+        query("ADMIN PURGE TABLE stock");
+        assertThat(query(totals)).containsExactly("1600|96000000");
     }
 
     @Test
