@@ -38,7 +38,7 @@ In the first 400 seeds with 9,023 rewrites:
 After the fixes, 601 further seeds with 13,268 rewrites gave no wrong answer, but six missed the limit of 60 s for convergence. In four, replicas
 were still moving or lagging: the tiny target size makes hundreds of tablets, and the rebalancer spreads even the empty ones, one move at a time for
 each node. Leaving out the emptied tablets fixed only one seed, and was dropped. In two, a view's deltas had just been computed again; those pass since its flushes time out sooner.
-Two causes were [found later](convergence-failures.md).
+Two causes were [found later](bugs/convergence-failures.md).
 
 ## Results
 

@@ -203,6 +203,8 @@ Each entry has the cause of a bug, its fix, and what remains. [Known issues](../
 - [PROMISE-44: a push that fits got `LIMIT_EXCEEDED`](promise-44-read-ahead-counted-as-unavoidable.md)
 - [PROMISE-45: a corrupt footer of one table blocks the purge of another](promise-45-corrupt-footer-blocks-purge.md)
 - [PROMISE-46: a query failed if a node's readiness changed during a sort](promise-46-readiness-during-sort.md)
+- [A push to full disks reported NO_QUORUM](push-error-for-full-disks.md)
+- [Seeds that missed the limit for convergence](convergence-failures.md)
 
 ## Inherent limits
 

@@ -1,6 +1,6 @@
 # PROMISE-42: Full disks cancelled a restore, and failed the duplicate of a committed push
 
-**Found by** a reading of [the change that introduced it](../push-error-for-full-disks.md), by a model. No release has it.
+**Found by** a reading of [the change that introduced it](push-error-for-full-disks.md), by a model. No release has it.
 
 **Symptom.** While full disks prevented a majority, a restore was cancelled after about 30 s, where 0.2.0 waited until its
 timeout. A push got `DISK_FULL` although another attempt had committed its label, where 0.2.0 reported the duplicate.
