@@ -3,7 +3,7 @@
 ## Problem
 
 The figures of 0.1.0 came from 960 MB on 4 nodes, which needs one merge pass. The headline is now 30 GB on 24 nodes.
-[Performance](../docs/performance.md#steady-state) has the commands and the final runs.
+[Performance](../docs/performance.md) has the commands and the final runs.
 
 ## The first runs
 

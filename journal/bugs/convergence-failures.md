@@ -21,7 +21,7 @@ Without an open generation, the evicted position is now the end of the closed on
 Seed 257 with `--rewrites`.
 
 A move ends when a checkpoint of its target covers it. A node skips the checkpoint interval after a repair, and for a new replica at version 0.
-A load tablet whose rows are all [rewritten](bucket-rewrite.md) has versions but nothing to repair, so neither applied. Each such move took
+A load tablet whose rows are all [rewritten](../bucket-rewrite.md) has versions but nothing to repair, so neither applied. Each such move took
 3 s, and a move with rows took 0.4 s. Such a replica now starts a checkpoint too.
 
 The first guess was that there were too many tablets. This seed had started only 23 moves when it timed out.

@@ -12,4 +12,4 @@
 
 **Test.** `PushServiceTest.failsWithDiskFullOnlyWhenFullDisksPreventAMajority`.
 
-**Cost.** The new code caused [PROMISE-42](bugs/promise-42-full-disks-end-restore.md).
+**Cost.** The new code caused [PROMISE-42](promise-42-full-disks-end-restore.md).
