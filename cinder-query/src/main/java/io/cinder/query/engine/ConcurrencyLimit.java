@@ -16,6 +16,9 @@ import java.util.concurrent.CountDownLatch;
 ///
 /// Scan queues show no overload of the other steps: planning, messages and merging. So this measures the whole time.
 /// The limit shrinks with each slow query, and grows with each quick one, up to twice what is in use.
+///
+/// It stays above the number of queries whose CPU time cannot be the cause of that delay. Cheap queries that wait for a
+/// busy leader or a slow replica therefore do not exclude others.
 final class ConcurrencyLimit {
     /// The target time of a query, and the longest wait for its start. The wait absorbs a burst, and keeps a client
     /// that retries at once from using the processors for refusals.
@@ -24,22 +27,31 @@ final class ConcurrencyLimit {
     /// A query mostly waits for other nodes, so fewer would leave processors idle.
     private static final int MIN_QUERIES_PER_THREAD = 4;
 
+    /// The CPU time per thread that the running queries may always have together. It leaves time to loads.
+    private static final long MIN_CPU_NANOS_PER_THREAD = TARGET_TIME.toNanos() / 4;
+
+    /// The cost of a query's request, messages and response, which its meter omits.
+    private static final long UNMETERED_NANOS = Duration.ofMillis(1).toNanos();
+
+    private static final int MEAN_SAMPLE_COUNT = 8;
+
     private static final class User {
         final SequencedSet<CountDownLatch> waiters = new LinkedHashSet<>();
         int runningCount;
     }
 
-    private final int minLimit;
+    private final int threadCount;
     private final Map<String, User> users = new LinkedHashMap<>();
     private double limit;
+    private double meanCpuNanos = (double) MIN_CPU_NANOS_PER_THREAD / MIN_QUERIES_PER_THREAD;
     private long progressCount;
     private boolean wasLastQuerySlow;
     private int runningCount;
     private int waitingCount;
 
     ConcurrencyLimit(int threadCount) {
-        minLimit = MIN_QUERIES_PER_THREAD * threadCount;
-        limit = 2 * minLimit;
+        this.threadCount = threadCount;
+        limit = 2 * MIN_QUERIES_PER_THREAD * threadCount;
     }
 
     synchronized int getWaitingCount() {
@@ -109,7 +121,11 @@ final class ConcurrencyLimit {
 
     /// Moves the limit halfway to the one that would have given the target time, once all running queries have
     /// ended.
-    synchronized void recordDuration(Duration duration) {
+    ///
+    /// @param cpuNanos that of the query on all nodes
+    synchronized void recordDuration(Duration duration, long cpuNanos) {
+        meanCpuNanos += (UNMETERED_NANOS + cpuNanos - meanCpuNanos) / MEAN_SAMPLE_COUNT;
+        double minLimit = threadCount * Math.max(MIN_QUERIES_PER_THREAD, MIN_CPU_NANOS_PER_THREAD / meanCpuNanos);
         double speedRatio = (double) TARGET_TIME.toNanos() / Math.max(1, duration.toNanos());
         double baseLimit = speedRatio < 1 ? Math.min(limit, runningCount) : limit;
         double maxLimit = 2.0 * Math.max(minLimit, runningCount);

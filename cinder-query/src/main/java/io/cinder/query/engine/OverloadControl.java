@@ -1,5 +1,7 @@
 package io.cinder.query.engine;
 
+import io.prometheus.metrics.model.snapshots.Unit;
+import io.prometheus.metrics.core.metrics.Histogram;
 import com.google.common.collect.Iterables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -50,6 +52,7 @@ final class OverloadControl {
     private final QueryHistory history = new QueryHistory();
     private final CounterDataPoint admittedCount;
     private final CounterDataPoint refusedCount;
+    private final Histogram narrowStepTimes;
 
     OverloadControl(ScanAdmission admission, NodeContext node, PrometheusRegistry registry) {
         this.admission = admission;
@@ -66,6 +69,14 @@ final class OverloadControl {
                 .register(registry);
         admittedCount = decisions.labelValues("admitted");
         refusedCount = decisions.labelValues("refused");
+        narrowStepTimes = Histogram.builder()
+                .name("cinder_query_narrow_step_seconds")
+                .help("Time of queries that read one tablet or only materialized views, by step: snapshot or first_rows")
+                .labelNames("step")
+                .classicOnly()
+                .classicExponentialUpperBounds(0.002, 2, 11)
+                .withoutExemplars()
+                .register(registry);
     }
 
     int getWaitingCount() {
@@ -187,6 +198,7 @@ final class OverloadControl {
         /// Starts the measured time, which omits the wait for a snapshot: an election is no overload.
         void recordSnapshot() {
             startTime = deadline.getElapsedTime();
+            observeStep("snapshot", startTime);
             if (isLimited) {
                 concurrency.recordProgress();
             }
@@ -222,7 +234,9 @@ final class OverloadControl {
         void recordFirstRows() {
             getOwner().recordFirstRows();
             if (isCounted) {
-                concurrency.recordDuration(deadline.getElapsedTime().minus(startTime));
+                Duration duration = deadline.getElapsedTime().minus(startTime);
+                observeStep("first_rows", duration);
+                concurrency.recordDuration(duration, deadline.getCpuMeter().getUsage(0).cpuNanos());
             }
             leaveLimit();
         }
@@ -261,6 +275,12 @@ final class OverloadControl {
                     : owner.findMeanScanNanos();
             scanNanos.ifPresent(nanos -> history.recordQuery(
                     shape, isNarrow, nanos, owner.getLocalNanos(), isWide() ? tablets : List.of(), startMicros));
+        }
+
+        private void observeStep(String step, Duration duration) {
+            if (isNarrow) {
+                narrowStepTimes.labelValues(step).observe(Unit.nanosToSeconds(duration.toNanos()));
+            }
         }
 
         private void waitForStart() {

@@ -32,6 +32,16 @@ class ConcurrencyLimitTest {
         assertThat(countStarted(starts)).isEqualTo(40 + INITIAL_LIMIT / 2);
     }
 
+    /// Four seconds of waiting for a new leader, at 25 queries a second.
+    @Test
+    void doesNotShrinkBelowCheapQueriesThatOnlyWait() {
+        List<CountDownLatch> starts = requestStarts("a", 500);
+
+        finishQueries("a", 100, Duration.ofSeconds(4), Duration.ofMillis(1));
+
+        assertThat(countStarted(starts) - 100).isBetween(140L, 150L);
+    }
+
     @Test
     void startsQueryOfUserWithFewestRunningOnesFirst() {
         requestStarts("a", 100);
@@ -58,8 +68,12 @@ class ConcurrencyLimitTest {
     }
 
     private void finishQueries(String user, int count, Duration duration) {
+        finishQueries(user, count, duration, Duration.ofMillis(100));
+    }
+
+    private void finishQueries(String user, int count, Duration duration, Duration cpuTime) {
         for (int index = 0; index < count; index++) {
-            limit.recordDuration(duration);
+            limit.recordDuration(duration, cpuTime.toNanos());
             limit.addRunningQueries(user, -1);
             limit.startWaiters();
         }
