@@ -1,5 +1,6 @@
 package io.cinder.coordinator.catalog;
 
+import io.cinder.protocol.metadata.RecentViewCommits;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.node.NodeRecord;
@@ -21,6 +22,12 @@ public final class ClusterSnapshotReader {
     private final CatalogState catalog;
     private final NodeRegistry nodes;
     private final RemovalSource removals;
+    private final ViewCommitSource viewCommits;
+
+    public interface ViewCommitSource {
+        /// Returns the commits after `knownIndex` if `table` stores a materialized view, and otherwise none.
+        List<RecentViewCommits> listRecentCommits(TableState table, long knownIndex);
+    }
 
     public interface RemovalSource {
         /// Returns all removals of the table, or null if those of the snapshot at `knownIndex` are still sufficient.
@@ -31,7 +38,8 @@ public final class ClusterSnapshotReader {
         long getLastSequenceNumber(TableId tableId);
     }
 
-    public ClusterSnapshotReader(StateStore store, CatalogState catalog, NodeRegistry nodes, RemovalSource removals) {
+    public ClusterSnapshotReader(StateStore store, CatalogState catalog, NodeRegistry nodes, RemovalSource removals, ViewCommitSource viewCommits) {
+this.viewCommits = viewCommits;
         this.removals = removals;
         this.store = store;
         this.catalog = catalog;
@@ -107,7 +115,8 @@ public final class ClusterSnapshotReader {
                 remainingIds,
                 changes,
                 removals.findChangedRemovals(table, knownIndex),
-                removals.getLastSequenceNumber(table.getId()));
+                removals.getLastSequenceNumber(table.getId()),
+viewCommits.listRecentCommits(table, knownIndex));
     }
 
     private ReadSnapshot.PartitionDelta createDelta(PartitionState partition, long knownIndex) {

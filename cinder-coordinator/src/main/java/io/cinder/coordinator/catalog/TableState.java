@@ -285,7 +285,7 @@ public final class TableState {
         }
     }
 
-    Stream<PartitionState> streamPartitionsChangedAfter(long logIndex) {
+    public Stream<PartitionState> streamPartitionsChangedAfter(long logIndex) {
         return partitionsByChange.reversed().stream().takeWhile(partition -> partition.getChangeIndex() > logIndex);
     }
 }

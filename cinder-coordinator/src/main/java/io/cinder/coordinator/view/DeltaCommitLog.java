@@ -1,5 +1,8 @@
 package io.cinder.coordinator.view;
 
+import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.protocol.metadata.RecentViewCommits;
+import io.cinder.protocol.metadata.ViewCommit;
 import io.cinder.protocol.metadata.TabletVersionRanges;
 import io.cinder.protocol.view.ReadViewCommits;
 import java.util.ArrayDeque;
@@ -16,19 +19,23 @@ final class DeltaCommitLog {
     /// Replicas read it ten times a second, so this lasts over a second at 20,000 commits a second.
     private static final int CAPACITY = 1 << 15;
 
-    private record Entry(ReadViewCommits.Commit commit, BitSet buckets, List<TabletVersionRanges> baseVersions) {}
+    private record Entry(ViewCommit commit, BitSet buckets, List<TabletVersionRanges> baseVersions, long logIndex) {}
 
     private final Deque<Entry> entries = new ArrayDeque<>();
     private final long[] evictedPositions;
 
+    /// The commits through this position are unknown or evicted.
+    private long startPosition;
+
     /// @param startPosition the commits through this position are unknown
     DeltaCommitLog(int bucketCount, long startPosition) {
+        this.startPosition = startPosition;
         evictedPositions = new long[bucketCount];
         Arrays.fill(evictedPositions, startPosition);
     }
 
-    void addCommit(ReadViewCommits.Commit commit, BitSet buckets, List<TabletVersionRanges> baseVersions) {
-        entries.add(new Entry(commit, buckets, baseVersions));
+    void addCommit(ViewCommit commit, BitSet buckets, List<TabletVersionRanges> baseVersions, long logIndex) {
+        entries.add(new Entry(commit, buckets, baseVersions, logIndex));
         if (entries.size() > CAPACITY) {
             evictFirst();
         }
@@ -51,8 +58,8 @@ final class DeltaCommitLog {
         return evictedPositions[bucket];
     }
 
-    List<ReadViewCommits.Commit> listCommitsAfter(int bucket, long position) {
-        List<ReadViewCommits.Commit> newestFirst = new ArrayList<>();
+    List<ViewCommit> listCommitsAfter(int bucket, long position) {
+        List<ViewCommit> newestFirst = new ArrayList<>();
         for (Entry entry : entries.reversed()) {
             if (entry.commit().position() <= position) {
                 break;
@@ -64,8 +71,24 @@ final class DeltaCommitLog {
         return List.copyOf(newestFirst.reversed());
     }
 
+    /// Returns the last commits after the log entry at `knownIndex`.
+    RecentViewCommits listRecentCommits(PartitionState partition, long endPosition, long knownIndex) {
+        List<RecentViewCommits.Entry> newestFirst = new ArrayList<>();
+        long listedStart = startPosition;
+        for (Entry entry : entries.reversed()) {
+            if (entry.logIndex() <= knownIndex || newestFirst.size() == RecentViewCommits.MAX_ENTRY_COUNT) {
+                listedStart = entry.commit().position();
+                break;
+            }
+            newestFirst.add(new RecentViewCommits.Entry(entry.commit(), entry.buckets()));
+        }
+        return new RecentViewCommits(
+                partition.getKey(), partition.getId(), listedStart, endPosition, List.copyOf(newestFirst.reversed()));
+    }
+
     private void evictFirst() {
         Entry entry = entries.removeFirst();
+        startPosition = entry.commit().position();
         BitSet buckets = entry.buckets();
         for (int bucket = buckets.previousSetBit(evictedPositions.length - 1);
                 bucket >= 0;

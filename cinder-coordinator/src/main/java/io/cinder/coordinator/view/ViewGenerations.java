@@ -1,5 +1,10 @@
 package io.cinder.coordinator.view;
 
+import io.cinder.protocol.metadata.MaterializedView;
+import io.cinder.coordinator.catalog.TableState;
+import java.util.stream.Stream;
+import io.cinder.protocol.metadata.RecentViewCommits;
+import io.cinder.protocol.metadata.ViewCommit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -50,6 +55,9 @@ import org.jspecify.annotations.Nullable;
 /// A commit adds its deltas to the view partition's *open generation*, and stores nothing for that. A *closed*
 /// generation is being flushed, tablet by tablet: from the memory of a replica, or else from its base versions.
 public final class ViewGenerations implements ViewMaintenance {
+    /// Bounds the size of a snapshot. The replicas of further partitions ask for their commits.
+    private static final int MAX_PARTITIONS_WITH_RECENT_COMMITS = 8;
+
     /// @param startVersions those of the base tablets before its first commit
     /// @param uncoveredVersions the later ones that were committed without deltas
     /// @param buckets those that have a delta
@@ -158,10 +166,11 @@ public final class ViewGenerations implements ViewMaintenance {
                     Buffered buffered = openGeneration(partition, base, sent.buckets());
                     getLog(buffered)
                             .addCommit(
-                                    new ReadViewCommits.Commit(
+                                    new ViewCommit(
                                             base.getVersionSum() + 1, transactionId, buffered.getOpenStart()),
                                     sent.buckets(),
-                                    versions);
+                                    versions,
+                                    store.getLogIndex());
                 }
             }
         });
@@ -183,6 +192,23 @@ public final class ViewGenerations implements ViewMaintenance {
                     .ifPresent(tablet -> results.add(listCommits(tablet, request.nodeId(), cursor.position())));
         }
         return new ReadViewCommits.Response(results);
+    }
+
+    /// Returns the commits after `knownIndex` of the partitions of `table`, if that stores a view.
+    public List<RecentViewCommits> listRecentCommits(TableState table, long knownIndex) {
+        if (!table.isMaterializedView()) {
+            return List.of();
+        }
+        return partitions
+                .streamPartitionsWithChangedBase(table, knownIndex)
+                .flatMap(partition -> Stream.ofNullable(bufferedPartitions.get(partition.getId())))
+                .limit(MAX_PARTITIONS_WITH_RECENT_COMMITS)
+                .map(buffered -> getLog(buffered)
+                        .listRecentCommits(
+                                buffered.partition,
+                                partitions.getBasePartition(buffered.partition).getVersionSum(),
+                                knownIndex))
+                .toList();
     }
 
     DescribeViewCommit.Response describeCommit(DescribeViewCommit request) {

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.view;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -139,6 +140,13 @@ public final class ViewPartitions {
         return catalog.findBaseTable(partition.getTable())
                 .flatMap(table -> table.findPartition(partition.getKey()))
                 .orElseThrow();
+    }
+
+    /// Returns the partitions of `table` whose base partitions have changed after `logIndex`, if it stores a view.
+    Stream<PartitionState> streamPartitionsWithChangedBase(TableState table, long logIndex) {
+        return catalog.findBaseTable(table).stream()
+                .flatMap(base -> base.streamPartitionsChangedAfter(logIndex))
+                .flatMap(base -> table.findPartition(base.getKey()).stream());
     }
 
     /// Returns the hidden tables of the views of `table`.

@@ -149,7 +149,7 @@ record MetadataCache(
         NavigableMap<Long, PartitionSnapshot> known =
                 base == null ? Collections.emptyNavigableMap() : base.partitions();
         List<PartitionId> remainingIds = delta.remainingPartitionIds();
-        if (remainingIds == null && delta.changedPartitions().isEmpty()) {
+        if (remainingIds == null && delta.changedPartitions().isEmpty() && delta.viewCommits().isEmpty()) {
             return known;
         }
         var merged = new TreeMap<>(known);
@@ -171,6 +171,14 @@ record MetadataCache(
             merged.put(
                     change.key(),
                     new PartitionSnapshot(descriptor, versions, change.hasSharedTablets(), change.rowCount()));
+        }
+        // A partition without new commits drops its earlier ones with its next change, such as its last flush.
+        for (RecentViewCommits commits : delta.viewCommits()) {
+            PartitionSnapshot earlier = known.get(commits.partitionKey());
+            merged.put(
+                    commits.partitionKey(),
+                    requireNonNull(merged.get(commits.partitionKey()))
+                            .withRecentCommits(commits.prependCommits(earlier == null ? null : earlier.recentCommits())));
         }
         return Collections.unmodifiableNavigableMap(merged);
     }

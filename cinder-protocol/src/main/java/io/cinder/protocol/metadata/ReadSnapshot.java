@@ -54,13 +54,15 @@ public record ReadSnapshot(long knownCatalogVersion, long knownNodesVersion, Lis
     /// @param remainingPartitionIds every current partition; null if none was removed since the caller's copy
     /// @param removals all of them; null if unchanged
     /// @param lastRemovalNumber see [TableSnapshot]
+    /// @param viewCommits those since the caller's copy, for some partitions of a materialized view
     public record TableDelta(
             TableId tableId,
             long layoutVersion,
             @Nullable List<PartitionId> remainingPartitionIds,
             List<PartitionDelta> changedPartitions,
             @Nullable List<RowRemoval> removals,
-            long lastRemovalNumber) {}
+            long lastRemovalNumber,
+List<RecentViewCommits> viewCommits) {}
 
     /// @param descriptor null if only the versions changed
     /// @param tabletVersions empty if there are `changes`

@@ -1,5 +1,6 @@
 package io.cinder.protocol.view;
 
+import io.cinder.protocol.metadata.ViewCommit;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
@@ -31,8 +32,5 @@ public record ReadViewCommits(@Nullable UUID clusterId, int clusterEpoch, NodeId
     /// @param position that of the base partition
     /// @param commits all of the tablet's after the cursor and `evictedPosition`, in order
     public record TabletCommits(
-            TabletId tabletId, long evictedPosition, long flushedPosition, long position, List<Commit> commits) {}
-
-    /// @param generationStart the position after which the delta's generation starts
-    public record Commit(long position, TransactionId transactionId, long generationStart) {}
+            TabletId tabletId, long evictedPosition, long flushedPosition, long position, List<ViewCommit> commits) {}
 }

@@ -1,5 +1,6 @@
 package io.cinder.query.routing;
 
+import io.cinder.protocol.metadata.RecentViewCommits;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -172,10 +173,11 @@ public final class TabletSelector {
             if (view.hasBufferedDeltas()) {
                 List<NodeId> nodeIds =
                         coverage.routing().getBufferingReplicas(bucket).listReadableNodeIds(tablet);
+                RecentViewCommits commits = partition.recentCommits();
                 List<NodeId> chosenIds =
                         replicaNumber == null ? nodeIds : List.of(nodeIds.get(replicaNumber % nodeIds.size()));
                 targets.add(new ScanTarget(tableId, tablet.id(), version, chosenIds, /* excludesOwnBucket= */ false)
-                        .withViewSnapshot(view));
+                        .withViewSnapshot(commits == null ? view : view.withRecentCommits(commits.selectBucket(bucket))));
             } else if (version > 0) {
                 targets.add(createTarget(tablet, version, /* excludesOwnBucket= */ false)
                         .withViewSnapshot(view));

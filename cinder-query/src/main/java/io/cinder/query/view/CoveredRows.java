@@ -51,12 +51,7 @@ record CoveredRows(
             }
             viewPartitions.put(
                     key,
-                    new PartitionSnapshot(
-                            viewPartition.descriptor(),
-                            viewPartition.tabletVersions(),
-                            viewPartition.hasSharedTablets(),
-                            viewPartition.rowCount(),
-                            coverage.createSnapshot(
+viewPartition.withViewSnapshot(                            coverage.createSnapshot(
                                     Arrays.stream(partition.tabletVersions()).sum())));
             hasNegativeRows |= coverage.hasNegativeRows();
             if (!coverage.gaps().isEmpty()) {

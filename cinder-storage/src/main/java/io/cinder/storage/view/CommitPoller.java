@@ -88,7 +88,7 @@ final class CommitPoller {
                 unserved.add(buffer);
                 continue;
             }
-            hasAdvanced |= commits.position() > buffer.getKnownPosition();
+            hasAdvanced |= commits.position() > buffer.getPolledPosition();
             buffer.addCommits(commits);
             if (neededPositions.getOrDefault(buffer, 0L) > buffer.getKnownPosition()) {
                 unserved.add(buffer);

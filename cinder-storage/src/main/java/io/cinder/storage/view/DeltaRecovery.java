@@ -1,5 +1,6 @@
 package io.cinder.storage.view;
 
+import io.cinder.protocol.metadata.ViewCommit;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Futures;
@@ -107,7 +108,7 @@ public final class DeltaRecovery {
 
     /// Starts the next attempts, or returns false if the replica must give up the first of `missing`.
     boolean continueRecovery(TabletBuffer buffer, List<NodeId> peerIds, List<TabletBuffer.MissingDelta> missing) {
-        ReadViewCommits.Commit first = missing.getFirst().commit();
+        ViewCommit first = missing.getFirst().commit();
         boolean needsComputation =
                 first.position() > buffer.getFlushedPosition() && first.position() > buffer.uncomputablePosition;
         if (mustGiveUp(missing.size(), getMissingTime(missing.getFirst()), needsComputation)) {
@@ -148,7 +149,7 @@ public final class DeltaRecovery {
         }
     }
 
-    private void computeDelta(TabletBuffer buffer, ReadViewCommits.Commit commit) {
+    private void computeDelta(TabletBuffer buffer, ViewCommit commit) {
         TabletId tabletId = buffer.tabletId;
         var computation = new Computation(tabletId, commit.position());
         if (baseRows == null

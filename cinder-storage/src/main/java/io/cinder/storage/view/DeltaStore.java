@@ -1,5 +1,6 @@
 package io.cinder.storage.view;
 
+import io.cinder.protocol.metadata.ViewCommit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultiset;
@@ -139,7 +140,7 @@ final class DeltaStore {
     }
 
     /// Appends a complete pending delta to `generation`, and returns it.
-    ByteBuffer commitDelta(TabletId tabletId, ReadViewCommits.Commit commit, Generation generation) {
+    ByteBuffer commitDelta(TabletId tabletId, ViewCommit commit, Generation generation) {
         var key = new Key(tabletId, commit.transactionId());
         Pending parts = requireNonNull(pending.remove(key));
         pendingCounts.remove(tabletId);

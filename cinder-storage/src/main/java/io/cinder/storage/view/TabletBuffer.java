@@ -1,5 +1,7 @@
 package io.cinder.storage.view;
 
+import io.cinder.protocol.metadata.RecentViewCommits;
+import io.cinder.protocol.metadata.ViewCommit;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
@@ -28,7 +30,7 @@ final class TabletBuffer {
     private record WaitingRead(ViewSnapshot snapshot, long deadlineNanos, CompletableFuture<BufferSnapshot> result) {}
 
     /// @param foundNanos when the replica learned of the commit
-    record MissingDelta(ReadViewCommits.Commit commit, long foundNanos) {}
+    record MissingDelta(ViewCommit commit, long foundNanos) {}
 
     final TabletId tabletId;
     final DeltaLayout layout;
@@ -51,6 +53,7 @@ final class TabletBuffer {
     private final List<WaitingRead> waitingReads = new ArrayList<>();
     private long completeStart;
     private long knownPosition;
+    private long polledPosition;
     private long flushedPosition;
 
     TabletBuffer(
@@ -72,6 +75,11 @@ final class TabletBuffer {
     /// Returns the position through which the replica knows the commits.
     long getKnownPosition() {
         return knownPosition;
+    }
+
+    /// Returns the highest position that a coordinator has reported to this replica.
+    long getPolledPosition() {
+        return polledPosition;
     }
 
     long getFlushedPosition() {
@@ -144,24 +152,38 @@ final class TabletBuffer {
         if (response.evictedPosition() > knownPosition) {
             discardThrough(response.evictedPosition());
         }
-        long nowNanos = scheduler.getNanoTime();
-        for (ReadViewCommits.Commit commit : response.commits()) {
-            if (commit.position() > knownPosition) {
-                unboundCommits.add(new MissingDelta(commit, nowNanos));
-            }
-        }
-        knownPosition = Math.max(knownPosition, response.position());
+        polledPosition = Math.max(polledPosition, response.position());
         flushedPosition = Math.max(flushedPosition, response.flushedPosition());
-        bindDeltas();
+        appendCommits(response.commits(), response.position());
+        long nowNanos = scheduler.getNanoTime();
         generations.stream()
                 .filter(this::isFlushed)
                 .forEach(flushed -> flushNanosByGeneration.putIfAbsent(flushed, nowNanos));
     }
 
+    /// Takes the commits that a read has brought, if they continue the known ones. Only a coordinator can tell a new
+    /// buffer where its deltas start.
+    void addRecentCommits(RecentViewCommits.TabletRange range) {
+        if (polledPosition > 0 && range.startPosition() <= knownPosition && knownPosition < range.endPosition()) {
+            appendCommits(range.commits(), range.endPosition());
+        }
+    }
+
+    private void appendCommits(List<ViewCommit> commits, long endPosition) {
+        long nowNanos = scheduler.getNanoTime();
+        for (ViewCommit commit : commits) {
+            if (commit.position() > knownPosition) {
+                unboundCommits.add(new MissingDelta(commit, nowNanos));
+            }
+        }
+        knownPosition = Math.max(knownPosition, endPosition);
+        bindDeltas();
+    }
+
     /// Moves the deltas that have arrived to their generations, in the order of their commits.
     void bindDeltas() {
         for (; !unboundCommits.isEmpty(); unboundCommits.remove()) {
-            ReadViewCommits.Commit commit = unboundCommits.element().commit();
+            ViewCommit commit = unboundCommits.element().commit();
             if (commit.generationStart() < completeStart) {
                 deltas.discardDelta(tabletId, commit.transactionId());
             } else if (deltas.isComplete(tabletId, commit.transactionId())) {

@@ -1,5 +1,8 @@
 package io.cinder.storage.view;
 
+import io.prometheus.metrics.model.snapshots.Unit;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.cinder.protocol.metadata.RecentViewCommits;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
@@ -39,7 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class ViewBuffers {
     private static final Logger LOG = LoggerFactory.getLogger(ViewBuffers.class);
 
-    /// The interval of the polls while deltas arrive. A read that needs a commit does not wait for it.
+    /// The interval of the polls while deltas arrive. A read brings the commits that it needs, or polls at once.
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
     /// The interval of other polls, and of requests for a flush.
@@ -65,6 +68,7 @@ public final class ViewBuffers {
     private final CommitPoller poller;
     private final DeltaRecovery recovery;
     private final Counter holeCount;
+    private final Histogram waitTimes;
     private final Map<TabletId, TabletBuffer> buffers = new LinkedHashMap<>();
 
     private boolean isWorking;
@@ -91,6 +95,14 @@ public final class ViewBuffers {
                 .labelNames("cause")
                 .withoutExemplars()
                 .register(registry);
+        waitTimes = Histogram.builder()
+                .name("cinder_view_read_wait_seconds")
+                .help("Waits of reads for the recent rows of a materialized view, by what the replica lacked first: commits or delta")
+                .labelNames("cause")
+                .classicOnly()
+                .classicExponentialUpperBounds(0.002, 2, 11)
+                .withoutExemplars()
+                .register(registry);
         context.rpc().registerReceiver(SendViewDeltas.class, (_, message) -> receiveDeltas(message));
         context.rpc().registerReceiver(SendViewRepairRows.class, (_, message) -> summaries.addRepairRows(message));
     }
@@ -109,10 +121,24 @@ public final class ViewBuffers {
                     "nodeId=%s has no replica of tabletId=%s"
                             .formatted(context.incarnation().nodeId(), tabletId)));
         }
-        CompletableFuture<BufferSnapshot> result = buffer.openSnapshot(snapshot, timeout);
-        if (!result.isDone() && snapshot.position() > buffer.getKnownPosition()) {
-            poller.pollCommits(List.of(buffer));
+        RecentViewCommits.TabletRange commits = snapshot.recentCommits();
+        if (commits != null) {
+            buffer.addRecentCommits(commits);
         }
+        CompletableFuture<BufferSnapshot> result = buffer.openSnapshot(snapshot, timeout);
+        if (result.isDone()) {
+            return result;
+        }
+        boolean lacksCommits = snapshot.position() > buffer.getKnownPosition();
+        if (lacksCommits) {
+            poller.pollCommits(List.of(buffer));
+        } else {
+            recoverMissingDeltas(buffer);
+        }
+        long startNanos = scheduler.getNanoTime();
+        var _ = result.whenComplete((_, _) -> waitTimes
+                .labelValues(lacksCommits ? "commits" : "delta")
+                .observe(Unit.nanosToSeconds(scheduler.getNanoTime() - startNanos)));
         return result;
     }
 
