@@ -1,5 +1,8 @@
 package io.cinder.coordinator;
 
+import io.cinder.protocol.metadata.RecentViewCommits;
+import io.cinder.protocol.metadata.ViewCommit;
+import io.cinder.protocol.metadata.ViewFlushState;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,6 +76,56 @@ class ViewFlushTest {
 
         assertThat(readCoverage().flushState().hasBufferedDeltas()).isFalse();
         assertThat(listFlushedPositions()).containsOnly(first.deltas().position());
+    }
+
+    @Test
+    void flushesLaterGenerationsWhileOtherTabletLags() {
+        List<ViewFlush> flushes = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            flushes.add(closeGeneration(0));
+            assertThat(commitFlush(flushes.getLast())).isInstanceOf(CommitTransaction.Committed.class);
+            assertThat(listFlushedPositions()).containsExactly(flushes.getLast().deltas().position(), 0L);
+        }
+        cluster.group.electReloadedLeader();
+        List<ViewFlush> lagging = flushes.stream()
+                .map(flush -> new ViewFlush(flush.partitionId(), flush.deltas(), createBits(1)))
+                .toList();
+
+        assertThat(commitFlush(lagging.get(1))).isInstanceOf(CommitTransaction.Aborted.class);
+        for (ViewFlush flush : lagging) {
+            cluster.advanceSeconds(2);
+            assertThat(listRequests(1).getLast().request().flush()).isEqualTo(flush);
+            assertThat(commitFlush(flush)).isInstanceOf(CommitTransaction.Committed.class);
+            assertThat(listFlushedPositions())
+                    .containsExactly(flushes.getLast().deltas().position(), flush.deltas().position());
+        }
+        assertThat(readCoverage().flushState().hasBufferedDeltas()).isFalse();
+    }
+
+    @Test
+    void closesAgedGenerationButNotOnRequestOfLaggingTablet() {
+        commitFlush(closeGeneration(1));
+
+        closeGeneration(0);
+        assertThat(readCoverage().flushState().closedGenerations()).hasSize(1);
+
+        cluster.advanceSeconds(62);
+        assertThat(readCoverage().flushState().closedGenerations()).hasSize(2);
+    }
+
+    @Test
+    void snapshotsAccumulateLastCommitsWithoutGap() {
+        List<Long> positions = new ArrayList<>();
+        for (int index = 0; index < RecentViewCommits.MAX_ENTRY_COUNT + 2; index++) {
+            positions.add(Arrays.stream(requireNonNull(cluster.readTable(table).partitions().get(0L)).tabletVersions()).sum() + 1);
+            commitDeltas(0);
+        }
+
+        RecentViewCommits.TabletRange range = requireNonNull(readPartition().recentCommits()).selectBucket(1);
+
+        assertThat(range.startPosition()).isEqualTo(positions.get(1));
+        assertThat(range.endPosition()).isEqualTo(positions.getLast() + BUCKET_COUNT - 1);
+        assertThat(range.commits()).extracting(ViewCommit::position).isEqualTo(positions.subList(2, positions.size()));
     }
 
     @Test
@@ -270,9 +323,14 @@ class ViewFlushTest {
         commitDeltas(0);
         PartitionDescriptor partition = readPartition().descriptor();
         cluster.call(new CloseViewGeneration(partition.tablets().getFirst().id(), Long.MAX_VALUE));
-        ViewCoverage coverage = readCoverage();
+        ViewFlushState state = readCoverage().flushState();
+        int closedCount = state.closedGenerations().size();
         return new ViewFlush(
-                partition.id(), coverage.createSnapshot(coverage.flushState().closedPosition()), createBits(buckets));
+                partition.id(),
+                readCoverage()
+                        .createSnapshot(state.getStartPosition(closedCount))
+                        .withFlushedPosition(state.getStartPosition(closedCount - 1)),
+                createBits(buckets));
     }
 
     private void commitDeltas(int spreadCount) {

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.view;
 
+import io.cinder.protocol.metadata.ViewFlushState;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -77,13 +78,16 @@ record BufferingAssignments(TabletDirectory tablets, ViewPartitions partitions) 
         setRouting(partition, routing.replaceBufferingReplicas(changed));
     }
 
-    /// @param flushedPosition all tablets contain the deltas through this position
-    void completeHandovers(PartitionState partition, long flushedPosition) {
+    /// Ends the handovers of the tablets that contain all deltas that their joining replicas lack.
+    void completeHandovers(PartitionState partition) {
         ViewRouting routing = getRouting(partition);
+        ViewFlushState state = ViewPartitions.getCoverage(partition).flushState();
+        long[] versions = partition.copyTabletVersions();
         setRouting(
                 partition,
                 routing.replaceBufferingReplicas(routing.bufferingReplicas().stream()
-                        .filter(replicas -> replicas.joinPosition() <= flushedPosition)
+                        .filter(replicas -> replicas.joinPosition()
+                                <= state.getFlushedPosition(replicas.bucket(), versions[replicas.bucket()]))
                         .map(replicas -> BufferingReplicas.of(replicas.bucket(), replicas.nextNumbers()))
                         .toList()));
     }

@@ -66,7 +66,7 @@ final class BufferingPlanner {
     }
 
     /// Returns the commands for the partitions that no pass has seen since the last change of a node.
-    List<Command<?>> planHandovers(Collection<ViewGenerations.Buffered> partitions, long logTimeMillis) {
+    List<Command<?>> planHandovers(Collection<BufferedPartition> partitions, long logTimeMillis) {
         Set<NodeId> earlierSilentIds = silentIds;
         silentIds = Set.copyOf(term.silentNodeIds().get());
         if (logTimeMillis >= nextCheckMillis
@@ -81,7 +81,7 @@ final class BufferingPlanner {
         List<Command<?>> commands = new ArrayList<>();
         int visitedCount = 0;
         // The newest partitions have the most deltas and queries.
-        for (ViewGenerations.Buffered buffered : List.copyOf(partitions).reversed()) {
+        for (BufferedPartition buffered : List.copyOf(partitions).reversed()) {
             PartitionState partition = buffered.partition;
             if (visitedCount < MAX_VISITED_TABLET_COUNT && checkedPartitionIds.add(partition.getId())) {
                 visitedCount += partition.getBucketCount();

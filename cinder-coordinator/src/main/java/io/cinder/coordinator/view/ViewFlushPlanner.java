@@ -49,8 +49,7 @@ import org.slf4j.event.Level;
 /// Closes the generations of views that have reached their age or lost a replica, and lets nodes flush the closed ones.
 ///
 /// For each tablet it asks one buffering replica, then the other, and then any replica to compute the rows from the
-/// base
-/// table. An attempt that is late keeps running beside the next one, and the first to commit wins. So a slow node or a
+/// base table. An attempt that is late keeps running beside the next one, and the first to commit wins. So a slow node or a
 /// lost buffer affects only its own tablets.
 public final class ViewFlushPlanner implements LeaderTask {
     private static final Logger LOG = LoggerFactory.getLogger(ViewFlushPlanner.class);
@@ -99,18 +98,18 @@ public final class ViewFlushPlanner implements LeaderTask {
         }
     }
 
+    private record GenerationKey(PartitionId partitionId, long endPosition) {}
+
     /// The flush of one closed generation.
     private static final class Progress {
-        final long endPosition;
-        final long startLogTimeMillis;
+        final BufferedPartition.Closed generation;
         final List<Attempt> attempts = new ArrayList<>();
         final SetMultimap<Integer, NodeId> lostReplicasByBucket = HashMultimap.create();
         final Multiset<Source> failureCounts = HashMultiset.create();
         int timeoutCount;
 
-        Progress(ViewGenerations.Closed generation) {
-            endPosition = generation.endPosition();
-            startLogTimeMillis = generation.startLogTimeMillis();
+        Progress(BufferedPartition.Closed generation) {
+            this.generation = generation;
         }
     }
 
@@ -119,7 +118,7 @@ public final class ViewFlushPlanner implements LeaderTask {
     private final NodeRegistry nodes;
     private final ViewGenerations generations;
     private final BufferingPlanner buffering;
-    private final Map<PartitionId, Progress> flushes = new TreeMap<>();
+    private final Map<GenerationKey, Progress> flushes = new LinkedHashMap<>();
     private final Set<PartitionId> checkedPartitionIds = new HashSet<>();
     private final List<Command<?>> commands = new ArrayList<>();
     private long checkedNodesVersion;
@@ -134,36 +133,40 @@ public final class ViewFlushPlanner implements LeaderTask {
 
     @Override
     public List<Command<?>> planCommands(long logTimeMillis) {
-        Collection<ViewGenerations.Buffered> partitions = generations.getBufferedPartitions();
+        Collection<BufferedPartition> partitions = generations.getBufferedPartitions();
         // Handovers come first, so that they complete with the flush of a generation that this pass closes.
         commands.addAll(buffering.planHandovers(partitions, logTimeMillis));
         planClosures(partitions, logTimeMillis);
         startFlushes(partitions.stream()
-                .filter(buffered -> buffered.stored.closed() != null)
+                .filter(buffered -> !buffered.stored.closed().isEmpty())
                 .toList());
         List<Command<?>> planned = List.copyOf(commands);
         commands.clear();
         return planned;
     }
 
-    private void planClosures(Collection<ViewGenerations.Buffered> partitions, long logTimeMillis) {
+    private void planClosures(Collection<BufferedPartition> partitions, long logTimeMillis) {
         if (nodes.getVersion() != checkedNodesVersion || partitions.isEmpty()) {
             checkedNodesVersion = nodes.getVersion();
             checkedPartitionIds.clear();
         }
         int visitedCount = 0;
-        for (ViewGenerations.Buffered buffered : partitions) {
-            if (buffered.stored.closed() != null || commands.size() >= MAX_CLOSED_PER_PASS) {
+        for (BufferedPartition buffered : partitions) {
+            BufferedPartition.Open open = buffered.stored.open();
+            if (open == null || commands.size() >= MAX_CLOSED_PER_PASS) {
                 continue;
             }
-            long startMillis = requireNonNull(buffered.stored.open()).startLogTimeMillis();
+            long startMillis = open.startLogTimeMillis();
             boolean isChecked =
                     visitedCount < MAX_VISITED_TABLET_COUNT && checkedPartitionIds.add(buffered.partition.getId());
             visitedCount += isChecked ? buffered.partition.getBucketCount() : 0;
             if (logTimeMillis - startMillis >= MAX_GENERATION_AGE.toMillis()
                     || (isChecked && hasLostReplica(buffered.partition, startMillis))) {
                 checkedPartitionIds.remove(buffered.partition.getId());
-                commands.add(new CloseViewGeneration(buffered.stored.firstTabletId(), buffered.getOpenStart() + 1));
+                buffered.partition.getTablets().stream()
+                        .filter(buffered::canCloseGeneration)
+                        .findFirst()
+                        .ifPresent(tablet -> commands.add(new CloseViewGeneration(tablet.getId(), buffered.getOpenStart() + 1)));
             }
         }
     }
@@ -175,15 +178,16 @@ public final class ViewFlushPlanner implements LeaderTask {
                 .anyMatch(nodeId -> nodes.getNode(nodeId).changeLogTimeMillis() > startMillis);
     }
 
-    private void startFlushes(List<ViewGenerations.Buffered> closed) {
-        Map<PartitionId, Long> endPositions = new HashMap<>();
-        closed.forEach(buffered -> endPositions.put(buffered.partition.getId(), buffered.getOpenStart()));
+    private void startFlushes(List<BufferedPartition> closed) {
+        Set<GenerationKey> closedKeys = new HashSet<>();
+        closed.forEach(buffered -> buffered.stored.closed().forEach(generation ->
+                closedKeys.add(new GenerationKey(buffered.partition.getId(), generation.endPosition()))));
         Multiset<NodeId> attemptCounts = HashMultiset.create();
         long freeBaseRowsCount =
                 Math.max(MIN_BASE_ROWS_FLUSH_LIMIT, nodes.getNodes().size() / NODES_PER_BASE_ROWS_FLUSH);
-        for (PartitionId partitionId : List.copyOf(flushes.keySet())) {
-            Progress progress = requireNonNull(flushes.get(partitionId));
-            boolean hasEnded = endPositions.getOrDefault(partitionId, -1L) != progress.endPosition;
+        for (GenerationKey key : List.copyOf(flushes.keySet())) {
+            Progress progress = requireNonNull(flushes.get(key));
+            boolean hasEnded = !closedKeys.contains(key);
             // A node that has restarted will not respond.
             cancelAttempts(
                     progress,
@@ -192,7 +196,7 @@ public final class ViewFlushPlanner implements LeaderTask {
                             || attempt.node().changeIndex()
                                     != nodes.getNode(attempt.node().getId()).changeIndex());
             if (hasEnded) {
-                flushes.remove(partitionId);
+                flushes.remove(key);
             }
             freeBaseRowsCount -= progress.attempts.stream()
                     .filter(attempt -> attempt.source().readsBaseRows())
@@ -202,27 +206,19 @@ public final class ViewFlushPlanner implements LeaderTask {
         }
         int visitedCount = 0;
         // The newest partitions have the most deltas and queries.
-        for (ViewGenerations.Buffered buffered : closed.reversed()) {
-            if (visitedCount >= MAX_VISITED_TABLET_COUNT) {
-                return;
-            }
+        for (BufferedPartition buffered : closed.reversed()) {
+            List<BufferedPartition.Closed> closedGenerations = buffered.stored.closed();
+            for (int index = 0; index < closedGenerations.size() && visitedCount < MAX_VISITED_TABLET_COUNT; index++) {
+            BufferedPartition.Closed generation = closedGenerations.get(index);
             Progress progress = flushes.computeIfAbsent(
-                    buffered.partition.getId(), _ -> new Progress(requireNonNull(buffered.stored.closed())));
-            BitSet dueBuckets = buffered.listUnflushedBuckets();
+                    new GenerationKey(buffered.partition.getId(), generation.endPosition()), _ -> new Progress(generation));
+            BitSet dueBuckets = buffered.listDueBuckets(index);
             cancelAttempts(progress, attempt -> !attempt.getBuckets().stream().allMatch(dueBuckets::get));
             progress.attempts.stream()
                     .filter(attempt -> attempt.lateNanos() - scheduler.getNanoTime() > 0)
                     .forEach(attempt -> dueBuckets.andNot(attempt.getBuckets()));
             visitedCount += dueBuckets.cardinality();
-            Map<Source, BitSet> bucketsBySource = new LinkedHashMap<>();
-            dueBuckets.stream()
-                    .forEach(bucket -> chooseSource(
-                                    buffered.partition.getTablets().get(bucket), progress)
-                            .filter(source -> attemptCounts.count(source.nodeId()) < MAX_ATTEMPTS_PER_NODE)
-                            .ifPresent(source -> bucketsBySource
-                                    .computeIfAbsent(source, _ -> new BitSet())
-                                    .set(bucket)));
-            for (Map.Entry<Source, BitSet> entry : bucketsBySource.entrySet()) {
+            for (Map.Entry<Source, BitSet> entry : assignBuckets(buffered.partition, dueBuckets, progress, attemptCounts).entrySet()) {
                 Source source = entry.getKey();
                 if (!source.readsBaseRows() || freeBaseRowsCount-- > 0) {
                     attemptCounts.add(source.nodeId());
@@ -230,6 +226,19 @@ public final class ViewFlushPlanner implements LeaderTask {
                 }
             }
         }
+    }
+
+    }
+
+    private Map<Source, BitSet> assignBuckets(PartitionState partition, BitSet buckets, Progress progress, Multiset<NodeId> attemptCounts) {
+        Map<Source, BitSet> bucketsBySource = new LinkedHashMap<>();
+        buckets.stream()
+                .forEach(bucket -> chooseSource(partition.getTablets().get(bucket), progress)
+                        .filter(source -> attemptCounts.count(source.nodeId()) < MAX_ATTEMPTS_PER_NODE)
+                        .ifPresent(source -> bucketsBySource
+                                .computeIfAbsent(source, _ -> new BitSet())
+                                .set(bucket)));
+        return bucketsBySource;
     }
 
     private void cancelAttempts(Progress progress, Predicate<Attempt> isObsolete) {
@@ -252,12 +261,12 @@ public final class ViewFlushPlanner implements LeaderTask {
             return Optional.empty();
         }
         // The replicas take turns.
-        Collections.rotate(liveIds, (int) (progress.endPosition % liveIds.size()));
+        Collections.rotate(liveIds, (int) (progress.generation.endPosition() % liveIds.size()));
         Stream<Source> buffers = liveIds.stream()
                 .filter(BufferingAssignments.getReplicas(tablet).listReadableNodeIds(descriptor)::contains)
                 .filter(nodeId -> !progress.lostReplicasByBucket.containsEntry(bucket, nodeId))
                 // A replica that was away would first wait for its deltas, for seconds.
-                .filter(nodeId -> nodes.getNode(nodeId).changeLogTimeMillis() <= progress.startLogTimeMillis)
+                .filter(nodeId -> nodes.getNode(nodeId).changeLogTimeMillis() <= progress.generation.startLogTimeMillis())
                 .map(nodeId -> new Source(nodeId, /* readsBaseRows= */ false));
         List<Source> runningSources = progress.attempts.stream()
                 .filter(attempt -> attempt.getBuckets().get(bucket))
@@ -278,9 +287,9 @@ public final class ViewFlushPlanner implements LeaderTask {
                         .thenComparing(source -> buffering.isSlow(source.nodeId())));
     }
 
-    private void startAttempt(ViewGenerations.Buffered buffered, Progress progress, Source source, BitSet buckets) {
+    private void startAttempt(BufferedPartition buffered, Progress progress, Source source, BitSet buckets) {
         PartitionState partition = buffered.partition;
-        long rowCount = generations.estimateClosedRowCount(buffered) * buckets.cardinality();
+        long rowCount = generations.estimateBaseRowCount(partition, progress.generation) * buckets.cardinality();
         int doublingCount = Math.min(progress.timeoutCount, MAX_TIMEOUT_DOUBLINGS);
         Duration hedgeDelay = MIN_HEDGE_DELAY.plus(DELAY_PER_ROW.multipliedBy(
                 Math.min(rowCount / partition.getBucketCount(), MAX_COUNTED_ROW_COUNT) << doublingCount));
@@ -288,7 +297,7 @@ public final class ViewFlushPlanner implements LeaderTask {
                 .multipliedBy(DELAYS_PER_TIMEOUT)
                 .plus(TIMEOUT_PER_BASE_ROW.multipliedBy(source.readsBaseRows() ? rowCount : 0));
         var flush = new ViewFlush(
-                partition.getId(), ViewPartitions.getCoverage(partition).createSnapshot(progress.endPosition), buckets);
+                partition.getId(), ViewPartitions.getCoverage(partition).createSnapshot(progress.generation.endPosition()).withFlushedPosition(progress.generation.startPosition()), buckets);
         var request = new RunViewFlush(
                 flush,
                 partition.getTable().getDescriptor(),
@@ -297,7 +306,7 @@ public final class ViewFlushPlanner implements LeaderTask {
                 source.readsBaseRows()
                         ? generations.describeBaseRows(
                                 partition,
-                                requireNonNull(buffered.stored.closed()).versions(),
+                                progress.generation.versions(),
                                 timeout)
                         : null,
                 /* isUrgent= */ source.readsBaseRows()

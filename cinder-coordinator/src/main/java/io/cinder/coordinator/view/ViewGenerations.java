@@ -1,5 +1,10 @@
 package io.cinder.coordinator.view;
 
+import com.google.common.primitives.Longs;
+import com.google.common.collect.ImmutableList;
+import io.cinder.coordinator.view.BufferedPartition.Stored;
+import io.cinder.coordinator.view.BufferedPartition.Closed;
+import io.cinder.coordinator.view.BufferedPartition.Open;
 import io.cinder.protocol.metadata.MaterializedView;
 import io.cinder.coordinator.catalog.TableState;
 import java.util.stream.Stream;
@@ -53,66 +58,18 @@ import org.jspecify.annotations.Nullable;
 /// The deltas that only the memory of a view's replicas holds. Confined to the event loop.
 ///
 /// A commit adds its deltas to the view partition's *open generation*, and stores nothing for that. A *closed*
-/// generation is being flushed, tablet by tablet: from the memory of a replica, or else from its base versions.
+/// generation is being flushed, tablet by tablet: from the memory of a replica, or else from its base versions. A
+/// tablet that cannot flush falls behind by several closed generations, and delays no other.
 public final class ViewGenerations implements ViewMaintenance {
     /// Bounds the size of a snapshot. The replicas of further partitions ask for their commits.
     private static final int MAX_PARTITIONS_WITH_RECENT_COMMITS = 8;
-
-    /// @param startVersions those of the base tablets before its first commit
-    /// @param uncoveredVersions the later ones that were committed without deltas
-    /// @param buckets those that have a delta
-    record Open(
-            long[] startVersions,
-            List<TabletVersionRanges> uncoveredVersions,
-            BitSet buckets,
-            long startLogTimeMillis) {}
-
-    record Closed(long endPosition, List<TabletVersionRanges> versions, long startLogTimeMillis) {}
-
-    record Stored(
-            TabletId firstTabletId,
-            @Nullable Closed closed,
-            @Nullable Open open) {}
-
-    /// A view partition with at least one generation.
-    static final class Buffered {
-        final PartitionState partition;
-        Stored stored;
-        /// Null from a reload of the state until its first use, when the base partition has its versions again.
-        private @Nullable DeltaCommitLog log;
-
-        private Buffered(PartitionState partition, Stored stored) {
-            this.partition = partition;
-            this.stored = stored;
-        }
-
-        long getFlushedPosition() {
-            return getFlushState(partition).flushedPosition();
-        }
-
-        /// Returns the buckets that have yet to flush the closed generation.
-        BitSet listUnflushedBuckets() {
-            ViewFlushState state = getFlushState(partition);
-            var buckets = new BitSet();
-            partition
-                    .getTablets()
-                    .forEach(tablet ->
-                            buckets.set(tablet.getIndex(), state.needsFlush(tablet.getIndex(), tablet.getVersion())));
-            return buckets;
-        }
-
-        long getOpenStart() {
-            Closed closed = stored.closed();
-            return closed == null ? getFlushedPosition() : closed.endPosition();
-        }
-    }
 
     private final StateStore store;
     private final TabletDirectory tablets;
     private final ViewPartitions partitions;
     private final BufferingAssignments assignments;
     private final StoredMap<Stored> storedGenerations;
-    private final Map<PartitionId, Buffered> bufferedPartitions = new TreeMap<>();
+    private final Map<PartitionId, BufferedPartition> bufferedPartitions = new TreeMap<>();
 
     public ViewGenerations(StateStore store, TabletDirectory tablets, ViewPartitions partitions) {
         this.store = store;
@@ -123,7 +80,7 @@ public final class ViewGenerations implements ViewMaintenance {
         storedGenerations.forEachValue(stored -> {
             PartitionState partition =
                     tablets.findTablet(stored.firstTabletId()).orElseThrow().getPartition();
-            bufferedPartitions.put(partition.getId(), new Buffered(partition, stored));
+            bufferedPartitions.put(partition.getId(), new BufferedPartition(partition, stored));
         });
         tablets.addDropListener(this::deleteGenerations);
     }
@@ -163,7 +120,7 @@ public final class ViewGenerations implements ViewMaintenance {
                                         .size()) {
                     addGaps(partition, versions);
                 } else if (!sent.buckets().isEmpty()) {
-                    Buffered buffered = openGeneration(partition, base, sent.buckets());
+                    BufferedPartition buffered = openGeneration(partition, base, sent.buckets());
                     getLog(buffered)
                             .addCommit(
                                     new ViewCommit(
@@ -212,7 +169,7 @@ public final class ViewGenerations implements ViewMaintenance {
     }
 
     DescribeViewCommit.Response describeCommit(DescribeViewCommit request) {
-        Optional<Buffered> buffered = findBuffered(request.tabletId());
+        Optional<BufferedPartition> buffered = findBuffered(request.tabletId());
         List<TabletVersionRanges> versions = buffered.flatMap(
                         found -> getLog(found).findBaseVersions(request.position()))
                 .orElseThrow(() -> new CinderException(
@@ -245,28 +202,30 @@ public final class ViewGenerations implements ViewMaintenance {
                 /* isBulk= */ false);
     }
 
-    /// Estimates the base rows of the closed generation.
-    long estimateClosedRowCount(Buffered buffered) {
-        PartitionState base = partitions.getBasePartition(buffered.partition);
-        return (buffered.getOpenStart() - buffered.getFlushedPosition()) * (base.getRowCount() / base.getVersionSum());
+    long estimateBaseRowCount(PartitionState partition, Closed generation) {
+        PartitionState base = partitions.getBasePartition(partition);
+        return (generation.endPosition() - generation.startPosition()) * (base.getRowCount() / base.getVersionSum());
     }
 
-    Collection<Buffered> getBufferedPartitions() {
+    Collection<BufferedPartition> getBufferedPartitions() {
         return Collections.unmodifiableCollection(bufferedPartitions.values());
     }
 
-    /// Returns the partition of `flush`, if its generation is the closed one and none of its tablets has flushed
-    /// that.
-    Optional<Buffered> findClosedGeneration(ViewFlush flush) {
-        return Optional.ofNullable(bufferedPartitions.get(flush.partitionId()))
-                .filter(buffered -> buffered.stored.closed() != null
-                        && buffered.getOpenStart() == flush.deltas().position()
-                        && containsAll(buffered.listUnflushedBuckets(), flush.buckets()));
+    /// Returns the partition of `flush`, if its generation is the next one of each of its tablets.
+    Optional<BufferedPartition> findClosedGeneration(ViewFlush flush) {
+        return Optional.ofNullable(bufferedPartitions.get(flush.partitionId())).filter(buffered -> {
+            int index = Iterables.indexOf(
+                    buffered.stored.closed(),
+                    generation -> generation.endPosition() == flush.deltas().position());
+            return index >= 0 && flush.buckets().stream().allMatch(buffered.listDueBuckets(index)::get);
+        });
     }
 
     void closeGeneration(CloseViewGeneration command) {
-        Buffered buffered = findBuffered(command.tabletId()).orElse(null);
-        if (buffered == null || buffered.stored.closed() != null || buffered.getOpenStart() >= command.position()) {
+        BufferedPartition buffered = findBuffered(command.tabletId()).orElse(null);
+        if (buffered == null
+                || !buffered.canCloseGeneration(tablets.findTablet(command.tabletId()).orElseThrow())
+                || buffered.getOpenStart() >= command.position()) {
             return;
         }
         Open open = requireNonNull(buffered.stored.open());
@@ -285,44 +244,48 @@ public final class ViewGenerations implements ViewMaintenance {
             }
         }
         versions.removeIf(TabletVersionRanges::isEmpty);
-        storeGenerations(buffered, new Closed(base.getVersionSum(), versions, open.startLogTimeMillis()), null);
-        setUnflushedBuckets(buffered, open.buckets());
+        var closed = new Closed(buffered.getOpenStart(), base.getVersionSum(), versions, open.startLogTimeMillis());
+        List<BitSet> unflushed = buffered.listUnflushedBuckets();
+        unflushed.add(open.buckets());
+        storeGenerations(
+                buffered,
+                ImmutableList.<Closed>builder().addAll(buffered.stored.closed()).add(closed).build(),
+                null);
+        setFlushState(
+                buffered.partition, buffered.createFlushState(buffered.getFlushState().flushedPosition(), unflushed));
     }
 
     /// Runs `commit`, which may add a version to each tablet of `partition`.
     ///
-    /// @param flushedBuckets those to which it adds the closed generation
+    /// @param flushedBuckets those to which it adds their next closed generation
     CommitTransaction.Response commitRows(
             PartitionState partition, BitSet flushedBuckets, Supplier<CommitTransaction.Response> commit) {
-        Buffered buffered = bufferedPartitions.get(partition.getId());
-        BitSet unflushed = buffered == null ? new BitSet() : buffered.listUnflushedBuckets();
+        BufferedPartition buffered = bufferedPartitions.get(partition.getId());
+        List<BitSet> unflushed = buffered == null ? List.of() : buffered.listUnflushedBuckets();
         CommitTransaction.Response response = commit.get();
         if (!(response instanceof CommitTransaction.Committed) || buffered == null || unflushed.isEmpty()) {
             return response;
         }
-        unflushed.andNot(flushedBuckets);
-        if (unflushed.isEmpty()) {
-            endGeneration(buffered);
-        } else if (!unflushed.equals(buffered.listUnflushedBuckets())) {
-            setUnflushedBuckets(buffered, unflushed);
+        flushedBuckets.stream()
+                .forEach(bucket ->
+                        Iterables.find(unflushed, buckets -> buckets.get(bucket)).clear(bucket));
+        if (unflushed.getFirst().isEmpty() || !unflushed.equals(buffered.listUnflushedBuckets())) {
+            endFlushedGenerations(buffered, unflushed);
         }
+        assignments.completeHandovers(partition);
         return response;
     }
 
     /// Returns the end of the last generation as far as it is known, or nothing if no delta is buffered. A flush
     /// will reach that position.
     OptionalLong findBufferedEnd(PartitionState partition) {
-        Buffered buffered = bufferedPartitions.get(partition.getId());
+        BufferedPartition buffered = bufferedPartitions.get(partition.getId());
         return buffered == null
                 ? OptionalLong.empty()
                 : OptionalLong.of(
                         buffered.stored.open() == null
                                 ? buffered.getOpenStart()
                                 : partitions.getBasePartition(partition).getVersionSum());
-    }
-
-    private static boolean containsAll(BitSet buckets, BitSet subset) {
-        return subset.stream().allMatch(buckets::get);
     }
 
     private static ViewFlushState getFlushState(PartitionState partition) {
@@ -334,40 +297,38 @@ public final class ViewGenerations implements ViewMaintenance {
                 partition, ViewPartitions.getCoverage(partition).withFlushState(state));
     }
 
-    private void setUnflushedBuckets(Buffered buffered, BitSet buckets) {
-        long[] versions = buffered.partition.copyTabletVersions();
-        Arrays.setAll(versions, bucket -> buckets.get(bucket) ? versions[bucket] + 1 : 0);
+    /// Removes the oldest generations as far as no bucket has yet to flush them, and updates the flush state.
+    private void endFlushedGenerations(BufferedPartition buffered, List<BitSet> unflushed) {
+        int endedCount = (int) unflushed.stream().takeWhile(BitSet::isEmpty).count();
+        long flushedPosition = buffered.getFlushState().getStartPosition(endedCount);
+        List<Closed> remaining = List.copyOf(buffered.stored.closed().subList(endedCount, unflushed.size()));
+        if (remaining.isEmpty() && buffered.stored.open() == null) {
+            deleteGenerations(buffered.partition);
+            setFlushState(buffered.partition, ViewFlushState.ofFlushed(flushedPosition, /* hasBufferedDeltas= */ false));
+            return;
+        }
+        storeGenerations(buffered, remaining, buffered.stored.open());
         setFlushState(
                 buffered.partition,
-                new ViewFlushState(buffered.getFlushedPosition(), true, buffered.getOpenStart(), versions));
-    }
-
-    private void endGeneration(Buffered buffered) {
-        long endPosition = buffered.getOpenStart();
-        Open open = buffered.stored.open();
-        setFlushState(buffered.partition, ViewFlushState.ofFlushed(endPosition, open != null));
-        if (open == null) {
-            deleteGenerations(buffered.partition);
-        } else {
-            storeGenerations(buffered, null, open);
-            getLog(buffered).evictThrough(endPosition);
-        }
-        assignments.completeHandovers(buffered.partition, endPosition);
+                buffered.createFlushState(flushedPosition, unflushed.subList(endedCount, unflushed.size())));
+        getLog(buffered).evictThrough(flushedPosition);
     }
 
     private ReadViewCommits.TabletCommits listCommits(TabletState tablet, NodeId nodeId, long afterPosition) {
         PartitionState partition = tablet.getPartition();
         long flushedPosition = getFlushState(partition).getFlushedPosition(tablet.getIndex(), tablet.getVersion());
         long position = partitions.getBasePartition(partition).getVersionSum();
-        Buffered buffered = bufferedPartitions.get(partition.getId());
+        BufferedPartition buffered = bufferedPartitions.get(partition.getId());
         if (buffered == null) {
             return new ReadViewCommits.TabletCommits(
                     tablet.getId(), flushedPosition, flushedPosition, position, List.of());
         }
         DeltaCommitLog log = getLog(buffered);
-        // A replica that joins would try in vain to fetch all earlier deltas.
-        long evictedPosition = Math.max(
-                log.getEvictedPosition(tablet.getIndex()), BufferingAssignments.getJoinPosition(tablet, nodeId));
+        // A replica that joins, or has a new buffer, would try in vain to fetch all earlier deltas.
+        long evictedPosition = Longs.max(
+                log.getEvictedPosition(tablet.getIndex()),
+                BufferingAssignments.getJoinPosition(tablet, nodeId),
+                afterPosition == 0 ? flushedPosition : 0);
         return new ReadViewCommits.TabletCommits(
                 tablet.getId(),
                 evictedPosition,
@@ -376,12 +337,12 @@ public final class ViewGenerations implements ViewMaintenance {
                 log.listCommitsAfter(tablet.getIndex(), Math.max(afterPosition, evictedPosition)));
     }
 
-    private Optional<Buffered> findBuffered(TabletId tabletId) {
+    private Optional<BufferedPartition> findBuffered(TabletId tabletId) {
         return tablets.findTablet(tabletId)
                 .map(tablet -> bufferedPartitions.get(tablet.getPartition().getId()));
     }
 
-    private DeltaCommitLog getLog(Buffered buffered) {
+    private DeltaCommitLog getLog(BufferedPartition buffered) {
         if (buffered.log == null) {
             // Without an open generation, later commits had no deltas. No flush would reach their positions, so
             // evicting them would leave each replica with a permanent hole.
@@ -392,13 +353,13 @@ public final class ViewGenerations implements ViewMaintenance {
         return buffered.log;
     }
 
-    private Buffered openGeneration(PartitionState partition, PartitionState base, BitSet buckets) {
-        Buffered buffered = bufferedPartitions.get(partition.getId());
+    private BufferedPartition openGeneration(PartitionState partition, PartitionState base, BitSet buckets) {
+        BufferedPartition buffered = bufferedPartitions.get(partition.getId());
         if (buffered == null) {
             long flushedPosition = getFlushState(partition).flushedPosition();
             setFlushState(partition, ViewFlushState.ofFlushed(flushedPosition, /* hasBufferedDeltas= */ true));
-            buffered = new Buffered(
-                    partition, new Stored(partition.getTablets().getFirst().getId(), null, null));
+            buffered = new BufferedPartition(
+                    partition, new Stored(partition.getTablets().getFirst().getId(), List.of(), null));
             buffered.log = new DeltaCommitLog(partition.getBucketCount(), flushedPosition);
             bufferedPartitions.put(partition.getId(), buffered);
         }
@@ -420,7 +381,7 @@ public final class ViewGenerations implements ViewMaintenance {
     private void addGaps(PartitionState partition, List<TabletVersionRanges> versions) {
         partitions.updateCoverage(
                 partition, ViewPartitions.getCoverage(partition).addGaps(versions));
-        Buffered buffered = bufferedPartitions.get(partition.getId());
+        BufferedPartition buffered = bufferedPartitions.get(partition.getId());
         Open open = buffered == null ? null : buffered.stored.open();
         if (buffered != null && open != null) {
             Map<TabletId, TabletVersionRanges> uncovered = new TreeMap<>();
@@ -438,7 +399,7 @@ public final class ViewGenerations implements ViewMaintenance {
         }
     }
 
-    private void storeGenerations(Buffered buffered, @Nullable Closed closed, @Nullable Open open) {
+    private void storeGenerations(BufferedPartition buffered, List<Closed> closed, @Nullable Open open) {
         buffered.stored = new Stored(buffered.stored.firstTabletId(), closed, open);
         storedGenerations.putValue(buffered.partition.getId().value(), buffered.stored);
     }

@@ -47,7 +47,7 @@ public record ViewCoverage(
                 ViewRouting.DEFAULT);
     }
 
-    /// Returns the snapshot of a tablet that has not flushed the closed generation.
+    /// Returns the snapshot of a tablet that has not flushed any closed generation.
     ///
     /// @param basePosition the position of the base partition at the log index of this coverage
     public ViewSnapshot createSnapshot(long basePosition) {

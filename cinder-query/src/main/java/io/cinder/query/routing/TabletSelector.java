@@ -156,7 +156,7 @@ public final class TabletSelector {
 
     /// A tablet without any version can have buffered deltas, which only some of its replicas have.
     ///
-    /// @param oldest the snapshot of a tablet that has not flushed the closed generation
+    /// @param oldest the snapshot of a tablet that has not flushed any closed generation
     private void addViewPartition(PartitionSnapshot partition, ViewSnapshot oldest) {
         int bucketCount = partition.descriptor().bucketCount();
         BitSet buckets = selectBuckets(bucketCount, BucketFunction::scaleHash);

@@ -204,9 +204,11 @@ public final class ViewBuffers {
         for (TabletBuffer buffer : buffers.values()) {
             buffer.resumeReads();
             recoverMissingDeltas(buffer);
-            if (buffer.getGenerations().stream().anyMatch(Generation::isInvalid)) {
-                discardGenerations(buffer, buffer.getTotalsBytes() > pool.getLimitBytes() ? "memory" : "overflow");
-            }
+            buffer.getGenerations().reversed().stream()
+                    .filter(Generation::isInvalid)
+                    .findFirst()
+                    .ifPresent(invalid -> discardGenerations(
+                            buffer, invalid, buffer.getTotalsBytes() > pool.getLimitBytes() ? "memory" : "overflow"));
             if (deltas.getTabletsWithPendingDeltas().contains(buffer.tabletId)
                     || buffer.getNeededPosition() > buffer.getKnownPosition()
                     || (isSlowTick && !buffer.isIdle())) {
@@ -277,7 +279,7 @@ public final class ViewBuffers {
         return pool.getUsedBytes() > pool.getLimitBytes();
     }
 
-    /// Gives up what is unlikely to be needed, then the largest buffers, and then the oldest pending deltas.
+    /// Gives up what is unlikely to be needed, then the oldest generations of the largest buffers, and then the oldest pending deltas.
     private void limitMemory() {
         chargeTotals();
         if (isOverLimit()) {
@@ -291,7 +293,7 @@ public final class ViewBuffers {
                     .filter(buffer -> !buffer.getGenerations().isEmpty())
                     .max(Comparator.comparingLong(TabletBuffer::getTotalsBytes));
             if (largest.isPresent()) {
-                discardGenerations(largest.get(), "memory");
+                discardGenerations(largest.get(), largest.get().getGenerations().getFirst(), "memory");
                 deltas.expireDeltas(Duration.ZERO);
                 chargeTotals();
             } else if (!deltas.discardOldestPending()) {
@@ -307,10 +309,10 @@ public final class ViewBuffers {
                 - totalsMemory.getSizeBytes());
     }
 
-    private void discardGenerations(TabletBuffer buffer, String cause) {
+    private void discardGenerations(TabletBuffer buffer, Generation last, String cause) {
         LOG.warn("Discarding the recent rows of a materialized view in tabletId={}: cause={}", buffer.tabletId, cause);
         holeCount.labelValues(cause).inc();
-        buffer.discardThrough(buffer.getGenerations().getLast().start + 1);
+        buffer.discardThrough(last.start + 1);
     }
 
     /// Adds the committed deltas to their totals, and releases flushed generations after it has summarized them.
