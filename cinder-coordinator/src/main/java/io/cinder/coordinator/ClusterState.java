@@ -210,7 +210,8 @@ record ClusterState(
         handlers.addCommand(
                 EraseLoadErrors.class, new LoadErrorEraser(store, history, fileLoads, routineLoads)::eraseErrors);
         new EarlierSnapshotReader(store, catalog, recycleBin, versionHistory, removals).registerHandlers(handlers);
-        new ClusterSnapshotReader(store, catalog, nodes, removals, viewGenerations::listRecentCommits).registerHandlers(handlers);
+        new ClusterSnapshotReader(store, catalog, nodes, removals, viewGenerations::listRecentCommits)
+                .registerHandlers(handlers);
         new EpochRecovery(store, catalog, tablets, versions, transactions, viewPartitions).registerHandlers(handlers);
         new AssignmentReader(
                         store, nodes, catalog, tablets, versions, bindingRecords, removals, config.assignmentPageSize())

@@ -1,8 +1,5 @@
 package io.cinder.coordinator;
 
-import io.cinder.protocol.metadata.RecentViewCommits;
-import io.cinder.protocol.metadata.ViewCommit;
-import io.cinder.protocol.metadata.ViewFlushState;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,10 +11,13 @@ import io.cinder.protocol.correction.RevertLoads;
 import io.cinder.protocol.metadata.MaterializedView;
 import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
+import io.cinder.protocol.metadata.RecentViewCommits;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TabletDescriptor;
 import io.cinder.protocol.metadata.TabletVersionRanges;
+import io.cinder.protocol.metadata.ViewCommit;
 import io.cinder.protocol.metadata.ViewCoverage;
+import io.cinder.protocol.metadata.ViewFlushState;
 import io.cinder.protocol.metadata.ViewSpread;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
@@ -84,7 +84,8 @@ class ViewFlushTest {
         for (int index = 0; index < 3; index++) {
             flushes.add(closeGeneration(0));
             assertThat(commitFlush(flushes.getLast())).isInstanceOf(CommitTransaction.Committed.class);
-            assertThat(listFlushedPositions()).containsExactly(flushes.getLast().deltas().position(), 0L);
+            assertThat(listFlushedPositions())
+                    .containsExactly(flushes.getLast().deltas().position(), 0L);
         }
         cluster.group.electReloadedLeader();
         List<ViewFlush> lagging = flushes.stream()
@@ -97,7 +98,9 @@ class ViewFlushTest {
             assertThat(listRequests(1).getLast().request().flush()).isEqualTo(flush);
             assertThat(commitFlush(flush)).isInstanceOf(CommitTransaction.Committed.class);
             assertThat(listFlushedPositions())
-                    .containsExactly(flushes.getLast().deltas().position(), flush.deltas().position());
+                    .containsExactly(
+                            flushes.getLast().deltas().position(),
+                            flush.deltas().position());
         }
         assertThat(readCoverage().flushState().hasBufferedDeltas()).isFalse();
     }
@@ -117,11 +120,17 @@ class ViewFlushTest {
     void snapshotsAccumulateLastCommitsWithoutGap() {
         List<Long> positions = new ArrayList<>();
         for (int index = 0; index < RecentViewCommits.MAX_ENTRY_COUNT + 2; index++) {
-            positions.add(Arrays.stream(requireNonNull(cluster.readTable(table).partitions().get(0L)).tabletVersions()).sum() + 1);
+            positions.add(Arrays.stream(requireNonNull(cluster.readTable(table)
+                                            .partitions()
+                                            .get(0L))
+                                    .tabletVersions())
+                            .sum()
+                    + 1);
             commitDeltas(0);
         }
 
-        RecentViewCommits.TabletRange range = requireNonNull(readPartition().recentCommits()).selectBucket(1);
+        RecentViewCommits.TabletRange range =
+                requireNonNull(readPartition().recentCommits()).selectBucket(1);
 
         assertThat(range.startPosition()).isEqualTo(positions.get(1));
         assertThat(range.endPosition()).isEqualTo(positions.getLast() + BUCKET_COUNT - 1);

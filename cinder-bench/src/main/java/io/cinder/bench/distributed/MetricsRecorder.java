@@ -63,6 +63,8 @@ final class MetricsRecorder implements AutoCloseable {
 
     private static boolean isRecorded(String series) {
         return series.startsWith("process_")
+                || series.startsWith("cinder_view_")
+                || series.startsWith("cinder_query_narrow_")
                 || (series.startsWith("cinder_") && !series.contains("_bucket{") && !series.contains("partition="));
     }
 }

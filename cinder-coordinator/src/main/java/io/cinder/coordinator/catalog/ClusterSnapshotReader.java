@@ -1,6 +1,5 @@
 package io.cinder.coordinator.catalog;
 
-import io.cinder.protocol.metadata.RecentViewCommits;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.node.NodeRecord;
@@ -11,6 +10,7 @@ import io.cinder.protocol.membership.Feature;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.ReadSnapshot;
+import io.cinder.protocol.metadata.RecentViewCommits;
 import io.cinder.protocol.metadata.RowRemoval;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,8 +38,13 @@ public final class ClusterSnapshotReader {
         long getLastSequenceNumber(TableId tableId);
     }
 
-    public ClusterSnapshotReader(StateStore store, CatalogState catalog, NodeRegistry nodes, RemovalSource removals, ViewCommitSource viewCommits) {
-this.viewCommits = viewCommits;
+    public ClusterSnapshotReader(
+            StateStore store,
+            CatalogState catalog,
+            NodeRegistry nodes,
+            RemovalSource removals,
+            ViewCommitSource viewCommits) {
+        this.viewCommits = viewCommits;
         this.removals = removals;
         this.store = store;
         this.catalog = catalog;
@@ -116,7 +121,7 @@ this.viewCommits = viewCommits;
                 changes,
                 removals.findChangedRemovals(table, knownIndex),
                 removals.getLastSequenceNumber(table.getId()),
-viewCommits.listRecentCommits(table, knownIndex));
+                viewCommits.listRecentCommits(table, knownIndex));
     }
 
     private ReadSnapshot.PartitionDelta createDelta(PartitionState partition, long knownIndex) {

@@ -28,7 +28,10 @@ final class BufferedPartition {
     record Closed(long startPosition, long endPosition, List<TabletVersionRanges> versions, long startLogTimeMillis) {}
 
     /// @param closed in the order of [ViewFlushState#closedGenerations]
-    record Stored(TabletId firstTabletId, List<Closed> closed, @Nullable Open open) {}
+    record Stored(
+            TabletId firstTabletId,
+            List<Closed> closed,
+            @Nullable Open open) {}
 
     final PartitionState partition;
     Stored stored;
@@ -65,8 +68,8 @@ final class BufferedPartition {
     List<BitSet> listUnflushedBuckets() {
         List<BitSet> bucketsByGeneration = new ArrayList<>();
         for (ViewFlushState.ClosedGeneration generation : getFlushState().closedGenerations()) {
-            bucketsByGeneration.add(selectBuckets(bucket ->
-                    generation.needsFlush(bucket, partition.getTablets().get(bucket).getVersion())));
+            bucketsByGeneration.add(selectBuckets(bucket -> generation.needsFlush(
+                    bucket, partition.getTablets().get(bucket).getVersion())));
         }
         return bucketsByGeneration;
     }

@@ -1,6 +1,5 @@
 package io.cinder.coordinator.view;
 
-import io.cinder.protocol.metadata.ViewFlushState;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -13,6 +12,7 @@ import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.metadata.BufferingReplicas;
+import io.cinder.protocol.metadata.ViewFlushState;
 import io.cinder.protocol.metadata.ViewRouting;
 import io.cinder.protocol.metadata.ViewSpread;
 import io.cinder.protocol.rpc.Empty;

@@ -2,9 +2,8 @@ package io.cinder.coordinator.view;
 
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.protocol.metadata.RecentViewCommits;
-import io.cinder.protocol.metadata.ViewCommit;
 import io.cinder.protocol.metadata.TabletVersionRanges;
-import io.cinder.protocol.view.ReadViewCommits;
+import io.cinder.protocol.metadata.ViewCommit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -31,14 +31,12 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,7 +47,8 @@ import org.slf4j.event.Level;
 /// Closes the generations of views that have reached their age or lost a replica, and lets nodes flush the closed ones.
 ///
 /// For each tablet it asks one buffering replica, then the other, and then any replica to compute the rows from the
-/// base table. An attempt that is late keeps running beside the next one, and the first to commit wins. So a slow node or a
+/// base table. An attempt that is late keeps running beside the next one, and the first to commit wins. So a slow node
+/// or a
 /// lost buffer affects only its own tablets.
 public final class ViewFlushPlanner implements LeaderTask {
     private static final Logger LOG = LoggerFactory.getLogger(ViewFlushPlanner.class);
@@ -166,7 +165,8 @@ public final class ViewFlushPlanner implements LeaderTask {
                 buffered.partition.getTablets().stream()
                         .filter(buffered::canCloseGeneration)
                         .findFirst()
-                        .ifPresent(tablet -> commands.add(new CloseViewGeneration(tablet.getId(), buffered.getOpenStart() + 1)));
+                        .ifPresent(tablet ->
+                                commands.add(new CloseViewGeneration(tablet.getId(), buffered.getOpenStart() + 1)));
             }
         }
     }
@@ -180,8 +180,10 @@ public final class ViewFlushPlanner implements LeaderTask {
 
     private void startFlushes(List<BufferedPartition> closed) {
         Set<GenerationKey> closedKeys = new HashSet<>();
-        closed.forEach(buffered -> buffered.stored.closed().forEach(generation ->
-                closedKeys.add(new GenerationKey(buffered.partition.getId(), generation.endPosition()))));
+        closed.forEach(buffered -> buffered.stored
+                .closed()
+                .forEach(generation ->
+                        closedKeys.add(new GenerationKey(buffered.partition.getId(), generation.endPosition()))));
         Multiset<NodeId> attemptCounts = HashMultiset.create();
         long freeBaseRowsCount =
                 Math.max(MIN_BASE_ROWS_FLUSH_LIMIT, nodes.getNodes().size() / NODES_PER_BASE_ROWS_FLUSH);
@@ -209,28 +211,32 @@ public final class ViewFlushPlanner implements LeaderTask {
         for (BufferedPartition buffered : closed.reversed()) {
             List<BufferedPartition.Closed> closedGenerations = buffered.stored.closed();
             for (int index = 0; index < closedGenerations.size() && visitedCount < MAX_VISITED_TABLET_COUNT; index++) {
-            BufferedPartition.Closed generation = closedGenerations.get(index);
-            Progress progress = flushes.computeIfAbsent(
-                    new GenerationKey(buffered.partition.getId(), generation.endPosition()), _ -> new Progress(generation));
-            BitSet dueBuckets = buffered.listDueBuckets(index);
-            cancelAttempts(progress, attempt -> !attempt.getBuckets().stream().allMatch(dueBuckets::get));
-            progress.attempts.stream()
-                    .filter(attempt -> attempt.lateNanos() - scheduler.getNanoTime() > 0)
-                    .forEach(attempt -> dueBuckets.andNot(attempt.getBuckets()));
-            visitedCount += dueBuckets.cardinality();
-            for (Map.Entry<Source, BitSet> entry : assignBuckets(buffered.partition, dueBuckets, progress, attemptCounts).entrySet()) {
-                Source source = entry.getKey();
-                if (!source.readsBaseRows() || freeBaseRowsCount-- > 0) {
-                    attemptCounts.add(source.nodeId());
-                    startAttempt(buffered, progress, source, entry.getValue());
+                BufferedPartition.Closed generation = closedGenerations.get(index);
+                Progress progress = flushes.computeIfAbsent(
+                        new GenerationKey(buffered.partition.getId(), generation.endPosition()),
+                        _ -> new Progress(generation));
+                BitSet dueBuckets = buffered.listDueBuckets(index);
+                cancelAttempts(
+                        progress, attempt -> !attempt.getBuckets().stream().allMatch(dueBuckets::get));
+                progress.attempts.stream()
+                        .filter(attempt -> attempt.lateNanos() - scheduler.getNanoTime() > 0)
+                        .forEach(attempt -> dueBuckets.andNot(attempt.getBuckets()));
+                visitedCount += dueBuckets.cardinality();
+                for (Map.Entry<Source, BitSet> entry : assignBuckets(
+                                buffered.partition, dueBuckets, progress, attemptCounts)
+                        .entrySet()) {
+                    Source source = entry.getKey();
+                    if (!source.readsBaseRows() || freeBaseRowsCount-- > 0) {
+                        attemptCounts.add(source.nodeId());
+                        startAttempt(buffered, progress, source, entry.getValue());
+                    }
                 }
             }
         }
     }
 
-    }
-
-    private Map<Source, BitSet> assignBuckets(PartitionState partition, BitSet buckets, Progress progress, Multiset<NodeId> attemptCounts) {
+    private Map<Source, BitSet> assignBuckets(
+            PartitionState partition, BitSet buckets, Progress progress, Multiset<NodeId> attemptCounts) {
         Map<Source, BitSet> bucketsBySource = new LinkedHashMap<>();
         buckets.stream()
                 .forEach(bucket -> chooseSource(partition.getTablets().get(bucket), progress)
@@ -266,7 +272,8 @@ public final class ViewFlushPlanner implements LeaderTask {
                 .filter(BufferingAssignments.getReplicas(tablet).listReadableNodeIds(descriptor)::contains)
                 .filter(nodeId -> !progress.lostReplicasByBucket.containsEntry(bucket, nodeId))
                 // A replica that was away would first wait for its deltas, for seconds.
-                .filter(nodeId -> nodes.getNode(nodeId).changeLogTimeMillis() <= progress.generation.startLogTimeMillis())
+                .filter(nodeId ->
+                        nodes.getNode(nodeId).changeLogTimeMillis() <= progress.generation.startLogTimeMillis())
                 .map(nodeId -> new Source(nodeId, /* readsBaseRows= */ false));
         List<Source> runningSources = progress.attempts.stream()
                 .filter(attempt -> attempt.getBuckets().get(bucket))
@@ -297,17 +304,18 @@ public final class ViewFlushPlanner implements LeaderTask {
                 .multipliedBy(DELAYS_PER_TIMEOUT)
                 .plus(TIMEOUT_PER_BASE_ROW.multipliedBy(source.readsBaseRows() ? rowCount : 0));
         var flush = new ViewFlush(
-                partition.getId(), ViewPartitions.getCoverage(partition).createSnapshot(progress.generation.endPosition()).withFlushedPosition(progress.generation.startPosition()), buckets);
+                partition.getId(),
+                ViewPartitions.getCoverage(partition)
+                        .createSnapshot(progress.generation.endPosition())
+                        .withFlushedPosition(progress.generation.startPosition()),
+                buckets);
         var request = new RunViewFlush(
                 flush,
                 partition.getTable().getDescriptor(),
                 partition.toDescriptor(),
                 timeout,
                 source.readsBaseRows()
-                        ? generations.describeBaseRows(
-                                partition,
-                                progress.generation.versions(),
-                                timeout)
+                        ? generations.describeBaseRows(partition, progress.generation.versions(), timeout)
                         : null,
                 /* isUrgent= */ source.readsBaseRows()
                         || !progress.failureCounts.isEmpty()

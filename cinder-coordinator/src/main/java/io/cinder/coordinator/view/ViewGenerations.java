@@ -1,33 +1,31 @@
 package io.cinder.coordinator.view;
 
-import com.google.common.primitives.Longs;
-import com.google.common.collect.ImmutableList;
-import io.cinder.coordinator.view.BufferedPartition.Stored;
-import io.cinder.coordinator.view.BufferedPartition.Closed;
-import io.cinder.coordinator.view.BufferedPartition.Open;
-import io.cinder.protocol.metadata.MaterializedView;
-import io.cinder.coordinator.catalog.TableState;
-import java.util.stream.Stream;
-import io.cinder.protocol.metadata.RecentViewCommits;
-import io.cinder.protocol.metadata.ViewCommit;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredMap;
 import io.cinder.coordinator.transaction.ViewMaintenance;
+import io.cinder.coordinator.view.BufferedPartition.Closed;
+import io.cinder.coordinator.view.BufferedPartition.Open;
+import io.cinder.coordinator.view.BufferedPartition.Stored;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.PartitionId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.metadata.RecentViewCommits;
 import io.cinder.protocol.metadata.TabletVersionRanges;
+import io.cinder.protocol.metadata.ViewCommit;
 import io.cinder.protocol.metadata.ViewFlushState;
 import io.cinder.protocol.metadata.ViewSpread;
 import io.cinder.protocol.transaction.CommitTransaction;
@@ -41,7 +39,6 @@ import io.cinder.protocol.view.ViewFlush;
 import io.cinder.protocol.view.ViewRepair;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -53,6 +50,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The deltas that only the memory of a view's replicas holds. Confined to the event loop.
@@ -123,8 +121,7 @@ public final class ViewGenerations implements ViewMaintenance {
                     BufferedPartition buffered = openGeneration(partition, base, sent.buckets());
                     getLog(buffered)
                             .addCommit(
-                                    new ViewCommit(
-                                            base.getVersionSum() + 1, transactionId, buffered.getOpenStart()),
+                                    new ViewCommit(base.getVersionSum() + 1, transactionId, buffered.getOpenStart()),
                                     sent.buckets(),
                                     versions,
                                     store.getLogIndex());
@@ -224,7 +221,8 @@ public final class ViewGenerations implements ViewMaintenance {
     void closeGeneration(CloseViewGeneration command) {
         BufferedPartition buffered = findBuffered(command.tabletId()).orElse(null);
         if (buffered == null
-                || !buffered.canCloseGeneration(tablets.findTablet(command.tabletId()).orElseThrow())
+                || !buffered.canCloseGeneration(
+                        tablets.findTablet(command.tabletId()).orElseThrow())
                 || buffered.getOpenStart() >= command.position()) {
             return;
         }
@@ -249,10 +247,14 @@ public final class ViewGenerations implements ViewMaintenance {
         unflushed.add(open.buckets());
         storeGenerations(
                 buffered,
-                ImmutableList.<Closed>builder().addAll(buffered.stored.closed()).add(closed).build(),
+                ImmutableList.<Closed>builder()
+                        .addAll(buffered.stored.closed())
+                        .add(closed)
+                        .build(),
                 null);
         setFlushState(
-                buffered.partition, buffered.createFlushState(buffered.getFlushState().flushedPosition(), unflushed));
+                buffered.partition,
+                buffered.createFlushState(buffered.getFlushState().flushedPosition(), unflushed));
     }
 
     /// Runs `commit`, which may add a version to each tablet of `partition`.
@@ -267,8 +269,8 @@ public final class ViewGenerations implements ViewMaintenance {
             return response;
         }
         flushedBuckets.stream()
-                .forEach(bucket ->
-                        Iterables.find(unflushed, buckets -> buckets.get(bucket)).clear(bucket));
+                .forEach(bucket -> Iterables.find(unflushed, buckets -> buckets.get(bucket))
+                        .clear(bucket));
         if (unflushed.getFirst().isEmpty() || !unflushed.equals(buffered.listUnflushedBuckets())) {
             endFlushedGenerations(buffered, unflushed);
         }
@@ -304,7 +306,8 @@ public final class ViewGenerations implements ViewMaintenance {
         List<Closed> remaining = List.copyOf(buffered.stored.closed().subList(endedCount, unflushed.size()));
         if (remaining.isEmpty() && buffered.stored.open() == null) {
             deleteGenerations(buffered.partition);
-            setFlushState(buffered.partition, ViewFlushState.ofFlushed(flushedPosition, /* hasBufferedDeltas= */ false));
+            setFlushState(
+                    buffered.partition, ViewFlushState.ofFlushed(flushedPosition, /* hasBufferedDeltas= */ false));
             return;
         }
         storeGenerations(buffered, remaining, buffered.stored.open());

@@ -1,6 +1,5 @@
 package io.cinder.coordinator.view;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /// The partitions of materialized views, whose [ViewCoverage] only this class changes. Confined to the event loop.
 ///

@@ -65,7 +65,8 @@ final class FakeCoordinator {
                         1,
                         List.copyOf(nodes.values()),
                         request.tables().stream()
-                                .map(table -> new ReadSnapshot.TableDelta(table.tableId(), 1, null, List.of(), null, 0, List.of()))
+                                .map(table -> new ReadSnapshot.TableDelta(
+                                        table.tableId(), 1, null, List.of(), null, 0, List.of()))
                                 .toList(),
                         0));
         addHandler(rpc, ProbeLeader.class, _ -> Empty.INSTANCE);

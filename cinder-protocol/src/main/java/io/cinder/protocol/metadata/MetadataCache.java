@@ -149,7 +149,9 @@ record MetadataCache(
         NavigableMap<Long, PartitionSnapshot> known =
                 base == null ? Collections.emptyNavigableMap() : base.partitions();
         List<PartitionId> remainingIds = delta.remainingPartitionIds();
-        if (remainingIds == null && delta.changedPartitions().isEmpty() && delta.viewCommits().isEmpty()) {
+        if (remainingIds == null
+                && delta.changedPartitions().isEmpty()
+                && delta.viewCommits().isEmpty()) {
             return known;
         }
         var merged = new TreeMap<>(known);
@@ -178,7 +180,8 @@ record MetadataCache(
             merged.put(
                     commits.partitionKey(),
                     requireNonNull(merged.get(commits.partitionKey()))
-                            .withRecentCommits(commits.prependCommits(earlier == null ? null : earlier.recentCommits())));
+                            .withRecentCommits(
+                                    commits.prependCommits(earlier == null ? null : earlier.recentCommits())));
         }
         return Collections.unmodifiableNavigableMap(merged);
     }

@@ -15,7 +15,7 @@ public record PartitionSnapshot(
         boolean hasSharedTablets,
         long rowCount,
         @Nullable ViewSnapshot viewSnapshot,
-@Nullable RecentViewCommits recentCommits) {
+        @Nullable RecentViewCommits recentCommits) {
 
     public PartitionSnapshot(
             PartitionDescriptor descriptor, long[] tabletVersions, boolean hasSharedTablets, long rowCount) {

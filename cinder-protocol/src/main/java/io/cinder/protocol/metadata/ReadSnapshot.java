@@ -62,7 +62,7 @@ public record ReadSnapshot(long knownCatalogVersion, long knownNodesVersion, Lis
             List<PartitionDelta> changedPartitions,
             @Nullable List<RowRemoval> removals,
             long lastRemovalNumber,
-List<RecentViewCommits> viewCommits) {}
+            List<RecentViewCommits> viewCommits) {}
 
     /// @param descriptor null if only the versions changed
     /// @param tabletVersions empty if there are `changes`

@@ -11,7 +11,8 @@ import java.util.List;
 /// @param flushedPosition no delta through this position is buffered any more
 /// @param hasBufferedDeltas whether any later one is
 /// @param closedGenerations the oldest first
-public record ViewFlushState(long flushedPosition, boolean hasBufferedDeltas, List<ClosedGeneration> closedGenerations) {
+public record ViewFlushState(
+        long flushedPosition, boolean hasBufferedDeltas, List<ClosedGeneration> closedGenerations) {
     /// @param flushVersions by bucket, the first version that contains the generation; 0 if it needs no flush
     public record ClosedGeneration(long endPosition, long[] flushVersions) {
         /// Returns whether the tablet of `bucket`, at `version`, lacks rows of this generation.

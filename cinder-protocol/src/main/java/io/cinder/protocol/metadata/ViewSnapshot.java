@@ -1,8 +1,8 @@
 package io.cinder.protocol.metadata;
 
-import org.jspecify.annotations.Nullable;
 import io.cinder.core.id.TransactionId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// The state of a view partition that a scan reads: its tablets, and the deltas that their replicas buffer.
 ///
@@ -12,7 +12,12 @@ import java.util.List;
 /// @param position the buffered deltas are those of the commits after `flushedPosition`, and through this one
 /// @param recentRepairIds see [ViewCoverage]
 /// @param recentCommits some that the replica may not know yet, or null
-public record ViewSnapshot(long repairCount, long flushedPosition, long position, List<TransactionId> recentRepairIds, RecentViewCommits.@Nullable TabletRange recentCommits) {
+public record ViewSnapshot(
+        long repairCount,
+        long flushedPosition,
+        long position,
+        List<TransactionId> recentRepairIds,
+        RecentViewCommits.@Nullable TabletRange recentCommits) {
     public ViewSnapshot(long repairCount, long flushedPosition, long position, List<TransactionId> recentRepairIds) {
         this(repairCount, flushedPosition, position, recentRepairIds, null);
     }

@@ -1,11 +1,10 @@
 package io.cinder.protocol.view;
 
-import io.cinder.protocol.metadata.ViewCommit;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
-import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.coordinator.LinearizableRead;
+import io.cinder.protocol.metadata.ViewCommit;
 import io.cinder.protocol.rpc.Request;
 import java.util.List;
 import java.util.UUID;

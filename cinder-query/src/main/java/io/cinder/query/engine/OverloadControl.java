@@ -1,7 +1,5 @@
 package io.cinder.query.engine;
 
-import io.prometheus.metrics.model.snapshots.Unit;
-import io.prometheus.metrics.core.metrics.Histogram;
 import com.google.common.collect.Iterables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -16,7 +14,9 @@ import io.cinder.query.routing.ScanOwner;
 import io.cinder.query.scan.ScanPriority;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -71,7 +71,8 @@ final class OverloadControl {
         refusedCount = decisions.labelValues("refused");
         narrowStepTimes = Histogram.builder()
                 .name("cinder_query_narrow_step_seconds")
-                .help("Time of queries that read one tablet or only materialized views, by step: snapshot or first_rows")
+                .help(
+                        "Time of queries that read one tablet or only materialized views, by step: snapshot or first_rows")
                 .labelNames("step")
                 .classicOnly()
                 .classicExponentialUpperBounds(0.002, 2, 11)
@@ -236,7 +237,8 @@ final class OverloadControl {
             if (isCounted) {
                 Duration duration = deadline.getElapsedTime().minus(startTime);
                 observeStep("first_rows", duration);
-                concurrency.recordDuration(duration, deadline.getCpuMeter().getUsage(0).cpuNanos());
+                concurrency.recordDuration(
+                        duration, deadline.getCpuMeter().getUsage(0).cpuNanos());
             }
             leaveLimit();
         }

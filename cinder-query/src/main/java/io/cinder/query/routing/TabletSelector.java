@@ -1,6 +1,5 @@
 package io.cinder.query.routing;
 
-import io.cinder.protocol.metadata.RecentViewCommits;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -13,6 +12,7 @@ import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.KeyBucket;
 import io.cinder.protocol.metadata.PartitionDescriptor;
 import io.cinder.protocol.metadata.PartitionSnapshot;
+import io.cinder.protocol.metadata.RecentViewCommits;
 import io.cinder.protocol.metadata.StoredVersions;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableSnapshot;
@@ -177,7 +177,8 @@ public final class TabletSelector {
                 List<NodeId> chosenIds =
                         replicaNumber == null ? nodeIds : List.of(nodeIds.get(replicaNumber % nodeIds.size()));
                 targets.add(new ScanTarget(tableId, tablet.id(), version, chosenIds, /* excludesOwnBucket= */ false)
-                        .withViewSnapshot(commits == null ? view : view.withRecentCommits(commits.selectBucket(bucket))));
+                        .withViewSnapshot(
+                                commits == null ? view : view.withRecentCommits(commits.selectBucket(bucket))));
             } else if (version > 0) {
                 targets.add(createTarget(tablet, version, /* excludesOwnBucket= */ false)
                         .withViewSnapshot(view));

@@ -13,6 +13,7 @@ import io.cinder.query.scan.ScanRequest.Page;
 import io.cinder.storage.replica.ReplicaReader;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.time.Duration;
@@ -42,6 +43,7 @@ public final class ScanService {
     private final ChunkCache cache;
     private final ScanWorkers workers;
     private final Gauge openScanCount;
+    private final Histogram viewScanTimes;
     private final Map<Long, OpenScan> scans = new ConcurrentHashMap<>();
 
     /// @param storageScheduler the loop of `replicas`
@@ -66,6 +68,13 @@ public final class ScanService {
         openScanCount = Gauge.builder()
                 .name("cinder_query_open_scans")
                 .help("Scans that hold snapshots on this node")
+                .withoutExemplars()
+                .register(registry);
+        viewScanTimes = Histogram.builder()
+                .name("cinder_view_scan_seconds")
+                .help("Time from the request of a scan of a materialized view until its first page")
+                .classicOnly()
+                .classicExponentialUpperBounds(0.002, 2, 11)
                 .withoutExemplars()
                 .register(registry);
         GaugeWithCallback.builder()
@@ -138,12 +147,15 @@ public final class ScanService {
                 new TabletSnapshots(storageScheduler, replicas),
                 request,
                 memoryPool.openAccount("a scan", request.queryId()));
-        startLease(
-                request.scanId(),
-                execution,
-                environment.scheduler().getNanoTime() + request.timeout().toNanos());
+        long startNanos = environment.scheduler().getNanoTime();
+        startLease(request.scanId(), execution, startNanos + request.timeout().toNanos());
         openScanCount.inc();
-        return closeAfterLastPage(request.scanId(), execution.start(exchanges, cache, deletes));
+        CompletableFuture<Page> firstPage = execution.start(exchanges, cache, deletes);
+        if (!request.tablets().isEmpty() && request.tablets().getFirst().viewSnapshot() != null) {
+            var _ = firstPage.whenComplete((_, _) -> viewScanTimes.observe(
+                    Unit.nanosToSeconds(environment.scheduler().getNanoTime() - startNanos)));
+        }
+        return closeAfterLastPage(request.scanId(), firstPage);
     }
 
     private CompletableFuture<Page> continueScan(ScanRequest.Continue request) {

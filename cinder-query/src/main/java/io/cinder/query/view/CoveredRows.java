@@ -51,8 +51,8 @@ record CoveredRows(
             }
             viewPartitions.put(
                     key,
-viewPartition.withViewSnapshot(                            coverage.createSnapshot(
-                                    Arrays.stream(partition.tabletVersions()).sum())));
+                    viewPartition.withViewSnapshot(coverage.createSnapshot(
+                            Arrays.stream(partition.tabletVersions()).sum())));
             hasNegativeRows |= coverage.hasNegativeRows();
             if (!coverage.gaps().isEmpty()) {
                 gaps.putAll(coverage.indexGaps());

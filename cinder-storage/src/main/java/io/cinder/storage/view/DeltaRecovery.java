@@ -1,14 +1,13 @@
 package io.cinder.storage.view;
 
-import io.cinder.protocol.metadata.ViewCommit;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.membership.NodeDescriptor;
+import io.cinder.protocol.metadata.ViewCommit;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.view.FetchViewDeltas;
-import io.cinder.protocol.view.ReadViewCommits;
 import io.cinder.protocol.view.SendViewDeltas;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

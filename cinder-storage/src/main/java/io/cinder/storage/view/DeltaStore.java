@@ -1,6 +1,5 @@
 package io.cinder.storage.view;
 
-import io.cinder.protocol.metadata.ViewCommit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultiset;
@@ -12,7 +11,7 @@ import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Scheduler;
-import io.cinder.protocol.view.ReadViewCommits;
+import io.cinder.protocol.metadata.ViewCommit;
 import io.cinder.protocol.view.SendViewDeltas;
 import java.nio.ByteBuffer;
 import java.time.Duration;

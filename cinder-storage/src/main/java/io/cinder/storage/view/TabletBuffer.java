@@ -1,12 +1,12 @@
 package io.cinder.storage.view;
 
-import io.cinder.protocol.metadata.RecentViewCommits;
-import io.cinder.protocol.metadata.ViewCommit;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.metadata.RecentViewCommits;
+import io.cinder.protocol.metadata.ViewCommit;
 import io.cinder.protocol.metadata.ViewSnapshot;
 import io.cinder.protocol.view.ReadViewCommits;
 import java.time.Duration;

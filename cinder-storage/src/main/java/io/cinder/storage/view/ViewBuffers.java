@@ -1,8 +1,5 @@
 package io.cinder.storage.view;
 
-import io.prometheus.metrics.model.snapshots.Unit;
-import io.prometheus.metrics.core.metrics.Histogram;
-import io.cinder.protocol.metadata.RecentViewCommits;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
@@ -15,6 +12,7 @@ import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.metadata.RecentViewCommits;
 import io.cinder.protocol.metadata.ViewSnapshot;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Empty;
@@ -22,7 +20,9 @@ import io.cinder.protocol.view.CloseViewGeneration;
 import io.cinder.protocol.view.SendViewDeltas;
 import io.cinder.protocol.view.SendViewRepairRows;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -97,7 +97,8 @@ public final class ViewBuffers {
                 .register(registry);
         waitTimes = Histogram.builder()
                 .name("cinder_view_read_wait_seconds")
-                .help("Waits of reads for the recent rows of a materialized view, by what the replica lacked first: commits or delta")
+                .help(
+                        "Waits of reads for the recent rows of a materialized view, by what the replica lacked first: commits or delta")
                 .labelNames("cause")
                 .classicOnly()
                 .classicExponentialUpperBounds(0.002, 2, 11)
@@ -279,7 +280,8 @@ public final class ViewBuffers {
         return pool.getUsedBytes() > pool.getLimitBytes();
     }
 
-    /// Gives up what is unlikely to be needed, then the oldest generations of the largest buffers, and then the oldest pending deltas.
+    /// Gives up what is unlikely to be needed, then the oldest generations of the largest buffers, and then the oldest
+    /// pending deltas.
     private void limitMemory() {
         chargeTotals();
         if (isOverLimit()) {
