@@ -57,6 +57,20 @@ final class HostMetrics {
                         .ifPresent(callback::call))
                 .register(registry);
         CounterWithCallback.builder()
+                .name("cinder_host_tcp_segments_total")
+                .help("TCP segments that the machine has sent, and those that it has retransmitted")
+                .labelNames("kind")
+                .callback(callback -> readLines("/proc/net/snmp").stream()
+                        .filter(line -> line.startsWith("Tcp:"))
+                        .skip(1)
+                        .map(FIELDS::splitToList)
+                        .forEach(fields -> {
+                            // The first line names these fields OutSegs and RetransSegs.
+                            callback.call(Double.parseDouble(fields.get(11)), "sent");
+                            callback.call(Double.parseDouble(fields.get(12)), "retransmitted");
+                        }))
+                .register(registry);
+        CounterWithCallback.builder()
                 .name("cinder_process_written_bytes_total")
                 .help("Bytes that this process has written to disks")
                 .callback(callback -> readLines("/proc/self/io").stream()

@@ -1,5 +1,6 @@
 package io.cinder.server;
 
+import io.cinder.protocol.rpc.FrameCounter;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -118,11 +119,12 @@ final class ServerProcess {
                 new TransportConfig(address, options.host, options.clusterSecret, tls),
                 environment.memory());
         clientMemory = ClientMemory.createIn(environment.memory());
-        Rpc mainRpc = createOnEventLoop(() -> new TransportRpc(scheduler, transport, environment.random()));
+        var sentFrames = new FrameCounter();
+        Rpc mainRpc = createOnEventLoop(() -> new TransportRpc(scheduler, transport, environment.random(), sentFrames));
         var laneLoop = new NettyScheduler("lane-loop", ServerProcess::haltProcess);
         laneScheduler = laneLoop;
         laneRpc = createOnEventLoop(
-                () -> new TransportRpc(laneLoop, transport.openLane(laneLoop, laneClasses), environment.random()));
+                () -> new TransportRpc(laneLoop, transport.openLane(laneLoop, laneClasses), environment.random(), sentFrames));
         rpc = laneClasses.equals(ControlLane.TRAFFIC_CLASSES)
                 ? ControlLane.combineEndpoints(scheduler, mainRpc, laneLoop, laneRpc)
                 : mainRpc;
@@ -138,6 +140,7 @@ final class ServerProcess {
         tls.ifPresent(TlsFiles::startWatching);
         JvmMetrics.builder().register(registry);
         HostMetrics.registerMetrics(registry);
+        RpcMetrics.registerCounters(sentFrames, registry);
     }
 
     /// Starts a process, and blocks until a signal has stopped it.

@@ -9,7 +9,7 @@ import io.cinder.core.codec.TypeId;
 /// The wire identity and the codecs of a message class.
 ///
 /// @param responseCodec the codec of [Empty] for a message that is not a [Request]
-record MessageType(int typeId, RecordCodec<Object> codec, RecordCodec<Object> responseCodec) {
+record MessageType(int typeId, String name, RecordCodec<Object> codec, RecordCodec<Object> responseCodec) {
     private static final ClassValue<MessageType> TYPES = new ClassValue<>() {
         @Override
         protected MessageType computeValue(Class<?> type) {
@@ -20,7 +20,7 @@ record MessageType(int typeId, RecordCodec<Object> codec, RecordCodec<Object> re
                             .resolveType(Request.class.getTypeParameters()[0])
                             .getRawType()
                     : Empty.class;
-            return new MessageType(typeId.value(), createCodec(type), createCodec(responseType));
+            return new MessageType(typeId.value(), type.getName().substring(type.getPackageName().length() + 1).replace('$', '.'), createCodec(type), createCodec(responseType));
         }
     };
 

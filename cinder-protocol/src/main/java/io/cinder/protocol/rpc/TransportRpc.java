@@ -66,6 +66,7 @@ public final class TransportRpc implements Rpc {
 
     private final Scheduler scheduler;
     private final Transport transport;
+    private final FrameCounter sentFrames;
     private final Map<Integer, Handler> handlers = new HashMap<>();
     private final Map<Integer, Receiver> receivers = new HashMap<>();
     private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
@@ -75,6 +76,11 @@ public final class TransportRpc implements Rpc {
 
     /// Becomes the listener of `transport`.
     public TransportRpc(Scheduler scheduler, Transport transport, RandomGenerator random) {
+        this(scheduler, transport, random, new FrameCounter());
+    }
+
+    public TransportRpc(Scheduler scheduler, Transport transport, RandomGenerator random, FrameCounter sentFrames) {
+        this.sentFrames = sentFrames;
         this.scheduler = scheduler;
         this.transport = transport;
         // A random origin keeps a response for an earlier run of this process from matching a call of this run.
@@ -127,7 +133,7 @@ public final class TransportRpc implements Rpc {
                     failure -> failCall(callId, failure)));
         } else {
             try {
-                sendFrame(route, kind, type.typeId(), callId, encodePayload(type.codec(), request));
+                sendFrame(route, kind, type.typeId(), callId, encodePayload(type, type.codec(), request));
             } catch (CinderException failure) {
                 failCall(callId, failure);
             }
@@ -151,7 +157,7 @@ public final class TransportRpc implements Rpc {
                     ONE_WAY,
                     type.typeId(),
                     0,
-                    encodePayload(type.codec(), message));
+                    encodePayload(type, type.codec(), message));
         }
     }
 
@@ -212,8 +218,10 @@ public final class TransportRpc implements Rpc {
     private void answerRequest(byte kind, Route route, int typeId, long callId, ByteBuffer payload) {
         Futures.addCallback(
                 invokeHandler(kind, typeId, type -> type.codec().decode(payload))
-                        .thenApply(response -> encodePayload(
-                                requireNonNull(handlers.get(typeId)).type().responseCodec(), response)),
+                        .thenApply(response -> {
+ MessageType type = requireNonNull(handlers.get(typeId)).type();
+ return encodePayload(type, type.responseCodec(), response);
+ }),
                 scheduler,
                 response -> sendFrame(route, RESPONSE, typeId, callId, response),
                 failure ->
@@ -268,7 +276,8 @@ public final class TransportRpc implements Rpc {
         }
     }
 
-    private static List<ByteBuffer> encodePayload(RecordCodec<Object> codec, Object value) {
+    /// Counts the frame, which the caller sends.
+    private List<ByteBuffer> encodePayload(MessageType type, RecordCodec<Object> codec, Object value) {
         List<ByteBuffer> payload = codec.encodeToBuffers(value);
         long sizeBytes = HEADER_BYTES;
         for (ByteBuffer part : payload) {
@@ -280,6 +289,7 @@ public final class TransportRpc implements Rpc {
                     "%s has sizeBytes=%d, which exceeds maxFrameBytes=%d"
                             .formatted(value.getClass().getName(), sizeBytes, Transport.MAX_FRAME_BYTES));
         }
+        sentFrames.recordFrame(type.name(), sizeBytes);
         return payload;
     }
 
