@@ -151,7 +151,8 @@ record ClusterState(
         var transactionCommands =
                 new TransactionCommands(nodes, catalog, allocator, labels, transactions, overwrites, tablets);
         transactionCommands.registerHandlers(handlers);
-        new DeferredBeginCommands(store, nodes, catalog, transactions).registerHandlers(handlers, committer, history);
+        var deferredBegins = new DeferredBeginCommands(store, nodes, catalog, transactions, history);
+ deferredBegins.registerHandlers(handlers, committer);
         var statuses = new TransactionStatusReader(catalog, tablets, labels, transactions, history);
         new TwoPhaseCommands(nodes, transactionCommands, statuses).registerHandlers(handlers);
         var users = new UserRegistry(store);
@@ -171,7 +172,7 @@ record ClusterState(
         new FeatureLevelCommands(store, nodes, catalog).registerHandlers(handlers);
         new SchemaChanges(catalog, nodes, feed, allocator, removals).registerHandlers(handlers);
         var routineLoads = new RoutineLoadJobs(store, catalog);
-        routineLoads.registerHandlers(handlers, transactions, committer, authorizer);
+        routineLoads.registerHandlers(handlers, transactions, committer, deferredBegins, authorizer);
         var backupJobs = new BackupJobs(store, handlers, catalog, tablets, authorizer);
         var backups = new BackupCommands(
                 store,

@@ -260,7 +260,10 @@ final class CoordinatorFixture {
 
     /// Reserves an ID, and returns the only command of a push that has the rows of `template`.
     BeginAndCommit reservePush(TableDescriptor table, String label, CommitTransaction template) {
-        BeginTransaction begin = createBegin(table, label);
+        return reserveLoad(table, createBegin(table, label), template);
+    }
+
+    BeginAndCommit reserveLoad(TableDescriptor table, BeginTransaction begin, CommitTransaction template) {
         ReserveTransaction.Response response = call(new ReserveTransaction(begin));
         assertThat(response.isDeferred()).isTrue();
         TransactionId id = ((BeginTransaction.Started) response.outcome()).transactionId();

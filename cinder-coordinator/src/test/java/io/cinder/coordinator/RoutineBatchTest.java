@@ -1,5 +1,8 @@
 package io.cinder.coordinator;
 
+import io.cinder.protocol.transaction.LoadSource;
+import io.cinder.protocol.transaction.BeginAndCommit;
+import io.cinder.protocol.transaction.BeginTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -64,6 +67,32 @@ class RoutineBatchTest {
     }
 
     @Test
+    void commitsReservedBatchOnceUnderLeaderThatNeverSawItsBegin() {
+        CommitRoutineBatch batch = reserveBatch(500, 600);
+        cluster.group.electReloadedLeader();
+
+        CommitTransaction.Response response = cluster.call(batch);
+        cluster.call(prepareBatch(600, 700));
+
+        assertThat(response).isInstanceOf(CommitTransaction.Committed.class);
+        assertThat(cluster.call(batch)).isEqualTo(response);
+        assertLoaded(700, 3);
+    }
+
+    @Test
+    void abortsReservedBatchThatWasOvertakenOrHasExpired() {
+        CommitRoutineBatch overtaken = reserveBatch(500, 600);
+        CommitRoutineBatch expired = reserveBatch(550, 600);
+        cluster.call(prepareBatch(500, 550));
+
+        assertThat(cluster.call(overtaken)).isInstanceOf(CommitTransaction.Aborted.class);
+        assertThat(cluster.call(overtaken)).isInstanceOf(CommitTransaction.Aborted.class);
+        cluster.advanceSeconds(25);
+        assertThat(cluster.call(expired)).isInstanceOf(CommitTransaction.Aborted.class);
+        assertLoaded(550, 2);
+    }
+
+    @Test
     void storesOnlyPositionsOfItsOwnPartitions() {
         cluster.call(new AddTopicPartitions(EPOCH, 1_000));
         Map<String, String> before = cluster.group.getLeader().dumpStore();
@@ -105,7 +134,17 @@ class RoutineBatchTest {
                 EPOCH,
                 createOffsets(startOffset),
                 createOffsets(endOffset),
-                List.of());
+                List.of(),
+ /* begin= */ null);
+    }
+
+    private CommitRoutineBatch reserveBatch(long startOffset, long endOffset) {
+        BeginTransaction push = cluster.createBegin(table, null);
+        var begin = new BeginTransaction(
+                push.loader(), push.requestNumber(), table.id(), null, push.userName(), push.timeout(), LoadSource.ROUTINE_LOAD);
+        BeginAndCommit load = cluster.reserveLoad(table, begin, cluster.prepareLoad(table, null, 0));
+        return new CommitRoutineBatch(
+                load.commit(), EPOCH, createOffsets(startOffset), createOffsets(endOffset), List.of(), load.begin());
     }
 
     private void assertLoaded(long expectedOffset, long expectedVersion) {

@@ -1,5 +1,7 @@
 package io.cinder.coordinator.routine;
 
+import io.cinder.protocol.transaction.DeferredBegin;
+import io.cinder.coordinator.transaction.DeferredBeginCommands;
 import io.cinder.coordinator.transaction.OpenTransaction;
 import io.cinder.coordinator.transaction.OpenTransactions;
 import io.cinder.coordinator.transaction.TransactionCommitter;
@@ -16,8 +18,13 @@ record BatchCommitter(
         OffsetStore offsets,
         JobStatistics statistics,
         OpenTransactions transactions,
-        TransactionCommitter committer) {
+        TransactionCommitter committer, DeferredBeginCommands deferredBegins) {
     CommitTransaction.Response commitBatch(CommitRoutineBatch batch) {
+        DeferredBegin begin = batch.begin();
+        return begin == null ? commitBegunBatch(batch) : deferredBegins.beginAndCommit(begin, () -> commitBegunBatch(batch));
+    }
+
+    private CommitTransaction.Response commitBegunBatch(CommitRoutineBatch batch) {
         Optional<OpenTransaction> transaction =
                 transactions.findTransaction(batch.commit().transactionId());
         if (transaction.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.routine;
 
+import io.cinder.coordinator.transaction.DeferredBeginCommands;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.RecordType;
@@ -76,11 +77,12 @@ public final class RoutineLoadJobs {
             HandlerRegistry handlers,
             OpenTransactions transactions,
             TransactionCommitter committer,
+ DeferredBeginCommands deferredBegins,
             JobAuthorizer authorizer) {
         new JobCommands(store, catalog, this, offsets, authorizer).registerHandlers(handlers);
         handlers.addCommand(
                 CommitRoutineBatch.class,
-                new BatchCommitter(this, offsets, statistics, transactions, committer)::commitBatch);
+                new BatchCommitter(this, offsets, statistics, transactions, committer, deferredBegins)::commitBatch);
         handlers.addInternalCommand(RemoveTableJobs.class, this::removeTableJobs);
         handlers.addInternalCommand(RecordJobColumns.class, this::recordJobColumns);
         handlers.addRead(ListRoutineLoads.class, this::listJobs);

@@ -1,5 +1,6 @@
 package io.cinder.coordinator.transaction;
 
+import java.util.function.Supplier;
 import com.google.common.collect.Streams;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.HandlerRegistry;
@@ -22,21 +23,24 @@ import java.util.Optional;
 /// longer one logs its begin by itself. Until then, the label's state is unchanged, and the history has no record of
 /// the attempt. Unused reservations leave gaps between transaction IDs.
 public record DeferredBeginCommands(
-        StateStore store, NodeRegistry nodes, CatalogState catalog, OpenTransactions transactions) {
+        StateStore store, NodeRegistry nodes, CatalogState catalog, OpenTransactions transactions, TransactionHistory history) {
     @TypeId(163)
     record ReserveIds(int count) implements Command<TransactionId> {}
 
-    public void registerHandlers(HandlerRegistry handlers, TransactionCommitter committer, TransactionHistory history) {
+    public void registerHandlers(HandlerRegistry handlers, TransactionCommitter committer) {
         handlers.addInternalFunction(
                 ReserveIds.class,
                 command -> new TransactionId(transactions.getIds().reserveIds(command.count())));
         handlers.addCommand(DeferredBegin.class, this::beginTransaction);
-        handlers.addCommand(BeginAndCommit.class, command -> {
-            beginTransaction(command.begin());
-            return history.isClosedWithoutBegin(command.begin().transactionId())
-                    ? new CommitTransaction.Aborted("The reservation of its ID expired")
-                    : committer.commitTransaction(command.commit());
-        });
+        handlers.addCommand(BeginAndCommit.class, command -> beginAndCommit(command.begin(), () -> committer.commitTransaction(command.commit())));
+    }
+
+    /// Applies `begin`, and then `commit` unless the reservation has expired.
+    public CommitTransaction.Response beginAndCommit(DeferredBegin begin, Supplier<CommitTransaction.Response> commit) {
+        beginTransaction(begin);
+        return history.isClosedWithoutBegin(begin.transactionId())
+                ? new CommitTransaction.Aborted("The reservation of its ID expired")
+                : commit.get();
     }
 
     private Empty beginTransaction(DeferredBegin begin) {

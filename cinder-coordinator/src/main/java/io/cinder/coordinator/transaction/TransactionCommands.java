@@ -1,5 +1,6 @@
 package io.cinder.coordinator.transaction;
 
+import io.cinder.protocol.transaction.LoadSource;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.coordinator.catalog.CatalogState;
@@ -137,7 +138,7 @@ public final class TransactionCommands {
     /// Returns the tables if `command` would now open the only transaction with its label. It changes nothing.
     Optional<List<TableState>> findTablesIfUncontested(BeginTransaction command) {
         Label label = command.label();
-        if (label == null
+        if ((label == null && command.source() != LoadSource.ROUTINE_LOAD)
                 || !nodes.isCurrent(command.loader())
                 || !hasValidTimeout(command)
                 || isAtCapacity()
@@ -146,10 +147,10 @@ public final class TransactionCommands {
             return Optional.empty();
         }
         return Optional.of(getTables(command))
-                .filter(tables -> transactions
+                .filter(tables -> label == null || (transactions
                                 .copyAttempts(tables.getFirst().getDescriptor().databaseId(), label)
                                 .isEmpty()
-                        && findCommittedLoad(command).isEmpty());
+                        && findCommittedLoad(command).isEmpty()));
     }
 
     private AddTargets.Response addTargets(AddTargets command) {

@@ -186,6 +186,11 @@ public final class LoadTransaction {
                 });
     }
 
+    /// Returns the begin that the command of a `wrapper` must carry, or null if it is in the log.
+    public @Nullable DeferredBegin takeDeferredBegin() {
+        return registration.takeBegin();
+    }
+
     /// Stops the running writes and closes the transaction in the background. It never undoes a commit.
     public void abort(String reason) {
         if (abortCause != null) {

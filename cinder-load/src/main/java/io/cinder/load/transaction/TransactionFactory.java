@@ -127,8 +127,7 @@ public final class TransactionFactory {
         return context.running()
                 .trackBegin(
                         begin,
-                        context.callCoordinator(begin)
-                                .thenApply(outcome -> new ReserveTransaction.Response(outcome, false)))
+                        logBegin(begin))
                 .thenApply(response -> openPartitionLoad(
                         ((BeginTransaction.Started) response.outcome()).transactionId(), descriptor, partition));
     }
@@ -255,16 +254,31 @@ public final class TransactionFactory {
     }
 
     private CompletableFuture<BeginOutcome> sendBegin(TableDescriptor table, BeginTransaction begin) {
-
-        // Only a push is frequent and short enough to gain from a deferred begin.
-        CompletableFuture<ReserveTransaction.Response> call = begin.source() == LoadSource.PUSH
-                ? context.callCoordinator(new ReserveTransaction(begin))
-                : context.callCoordinator(begin).thenApply(outcome -> new ReserveTransaction.Response(outcome, false));
-        return context.running().trackBegin(begin, call).thenCompose(response -> switch (response.outcome()) {
+        return context.running().trackBegin(begin, requestId(begin)).thenCompose(response -> switch (response.outcome()) {
             case BeginTransaction.LabelCommitted committed ->
                 CompletableFuture.completedFuture(new BeginOutcome.LabelCommitted(table, committed.load()));
             case BeginTransaction.Started started -> openTransaction(begin, started, response.isDeferred());
         });
+    }
+
+    /// Only pushes and the batches of routine loads are frequent and short enough to gain from a deferred begin.
+    private CompletableFuture<ReserveTransaction.Response> requestId(BeginTransaction begin) {
+        if (begin.source() == LoadSource.PUSH) {
+            return context.callCoordinator(new ReserveTransaction(begin));
+        }
+        if (begin.source() != LoadSource.ROUTINE_LOAD
+                || !Feature.ROUTINE_DEFERRED_BEGIN.isEnabled(metadata.getCachedCatalog().featureLevel())) {
+            return logBegin(begin);
+        }
+        // A busy leader refuses reservations to slow down pushes. That must not end a task, whose rate is fixed.
+        return context.callCoordinator(new ReserveTransaction(begin))
+                .exceptionallyCompose(failure -> CinderException.from(failure).getCode() == ErrorCode.OVERLOADED
+                        ? logBegin(begin)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<ReserveTransaction.Response> logBegin(BeginTransaction begin) {
+        return context.callCoordinator(begin).thenApply(outcome -> new ReserveTransaction.Response(outcome, false));
     }
 
     private CompletableFuture<BeginOutcome> openTransaction(

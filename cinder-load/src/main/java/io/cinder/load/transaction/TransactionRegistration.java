@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Puts the begin of one transaction in the log before any command that needs it. It belongs to the event loop.
 ///
-/// A push starts under a reserved ID, so that a short one needs only one command, [BeginAndCommit].
+/// A push or a batch of a routine load starts under a reserved ID, so that a short one needs only one command.
 final class TransactionRegistration {
 
     private final TransactionContext context;
@@ -44,8 +44,15 @@ final class TransactionRegistration {
     }
 
     Command<CommitTransaction.Response> createCommitCommand(CommitTransaction commit) {
+        DeferredBegin begin = takeBegin();
+        return begin == null ? commit : new BeginAndCommit(begin, commit);
+    }
+
+    /// Returns the begin that a commit command must carry, or null if it is in the log.
+    @Nullable
+    DeferredBegin takeBegin() {
         timer.cancel();
-        return deferredBegin == null ? commit : new BeginAndCommit(deferredBegin, commit);
+        return deferredBegin;
     }
 
     private CompletableFuture<?> sendBegin(@Nullable DeferredBegin command) {

@@ -77,6 +77,9 @@ public enum Feature {
     /// Connections of the traffic class `QUERY`, and the message `ScanRequest.GetBacklog`.
     QUERY_ADMISSION(FeatureLevel.LEVEL_4, "Query admission"),
 
+    /// A `ReserveTransaction` for a batch of a routine load, and `CommitRoutineBatch.begin`.
+    ROUTINE_DEFERRED_BEGIN(FeatureLevel.LEVEL_4, "A batch without a logged begin"),
+
     /// A limit of 1,000 active routine loads in place of 100.
     ROUTINE_LOAD_COUNT(FeatureLevel.LEVEL_4, "More than 100 routine loads"),
 

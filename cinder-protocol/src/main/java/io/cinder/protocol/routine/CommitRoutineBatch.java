@@ -1,5 +1,7 @@
 package io.cinder.protocol.routine;
 
+import org.jspecify.annotations.Nullable;
+import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.core.codec.TypeId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.transaction.CommitTransaction;
@@ -10,11 +12,13 @@ import java.util.List;
 /// alone.
 ///
 /// @param skippedRecords the first of the rejected rows that `commit` counts
+/// @param begin applied first; null if the begin is already in the log, and before `Feature.ROUTINE_DEFERRED_BEGIN`
 @TypeId(605)
 public record CommitRoutineBatch(
         CommitTransaction commit,
         JobEpoch epoch,
         TopicOffsets start,
         TopicOffsets end,
-        List<SkippedRecord> skippedRecords)
+        List<SkippedRecord> skippedRecords,
+ @Nullable DeferredBegin begin)
         implements Command<CommitTransaction.Response> {}
