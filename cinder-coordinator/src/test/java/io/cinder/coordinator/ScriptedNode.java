@@ -106,7 +106,8 @@ final class ScriptedNode {
                 refusesLoads,
                 reclaimableBytes,
                 refusesCopies,
-                taskDelayMicros);
+                taskDelayMicros,
+/* pushDelayMicros= */ 0);
     }
 
     private void sendHeartbeats() {

@@ -56,6 +56,7 @@ public record NodeServices(
         var storage = new StorageService(context, devices, config.storage(), registry);
         var loader = new Loader(context, config.load(), registry);
         var pushes = new PushService(loader, registry);
+        storage.setPushDelaySource(pushes::getPushDelay);
         var stores = new ObjectStores(context, fileSources, registry);
         var tablets =
                 new TieredReader(context, storage.getReplicaReader(), stores, config.remoteCacheBytes(), registry);
@@ -101,9 +102,9 @@ public record NodeServices(
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("cinder_node_slowdown")
-                .help("How many times as long a step takes here as on the median node; 1 unless work avoids this node")
+                .help("How many times as long a step or a push takes here as on the median node; 1 unless work avoids this node")
                 .callback(callback -> callback.call(
-                        context.peerHealth().getSlowdown(context.incarnation().nodeId())))
+                        context.peerHealth().getSlowNodes().getPushSlowdown(context.incarnation().nodeId())))
                 .register(registry);
     }
 }

@@ -1,5 +1,7 @@
 package io.cinder.simulation;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.cinder.protocol.transport.TrafficClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.id.NodeId;
@@ -43,6 +45,21 @@ class NodeProberTest {
         simulation.runFor(Duration.ofMillis(2_100));
 
         assertThat(health.getStatus(peerId)).isEqualTo(PeerHealth.Status.RESPONSIVE);
+    }
+
+    @Test
+    void probesRarelyWhileNoRequestAvoidsNode() {
+        var probeCount = new AtomicInteger();
+        simulation.getNetwork().setFrameFilter(frame -> {
+            if (frame.destination().equals(peer.getAddress()) && frame.trafficClass() == TrafficClass.DATA) {
+                probeCount.incrementAndGet();
+            }
+            return true;
+        });
+
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(probeCount.get()).isBetween(1, 5);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.cinder.storage;
 
+import java.util.function.Supplier;
+import java.time.Duration;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Scheduler;
@@ -92,6 +94,7 @@ public final class StorageService {
     private final PartAssembler partAssembler;
     private final CompletableFuture<CinderException> termination = new CompletableFuture<>();
     private final List<Consumer<Heartbeat.Response>> heartbeatListeners = new ArrayList<>();
+    private Supplier<Duration> pushDelaySource = () -> Duration.ZERO;
 
     /// Creates an engine that stores all replicas in the data directory of the process.
     public StorageService(NodeContext context, StorageConfig config, PrometheusRegistry registry) {
@@ -219,6 +222,11 @@ public final class StorageService {
         heartbeatListeners.add(listener);
     }
 
+    /// Makes the heartbeats report the delay of the node's pushes.
+    public void setPushDelaySource(Supplier<Duration> source) {
+        pushDelaySource = source;
+    }
+
     private ViewBuffers createViewBuffers(PrometheusRegistry registry) {
         var buffers = new ViewBuffers(
                 context,
@@ -284,7 +292,7 @@ public final class StorageService {
         Runnable sendHeartbeat = () -> {
             metrics.refreshStatistics();
             if (lifecycle.isServing()) {
-                heartbeats.sendHeartbeat(subscriber.getAppliedIndex(), checkpointer.getDurableState(), getStatistics());
+                heartbeats.sendHeartbeat(subscriber.getAppliedIndex(), checkpointer.getDurableState(), getStatistics(), pushDelaySource.get());
             }
         };
         Runnable writeCheckpoint = () -> checkpointer.writeCheckpointIfDue(repairs.getRepairedBytes(), sendHeartbeat);

@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/// Compares the task delays of the live nodes, once per pass, because each heartbeat's response carries the result.
+/// Compares the delays of the live nodes, once per pass, because each heartbeat's response carries the result.
 /// Confined to the event loop.
 public final class SlowNodeTracker implements LeaderTask {
     private final NodeRegistry nodes;
@@ -26,16 +26,11 @@ public final class SlowNodeTracker implements LeaderTask {
 
     @Override
     public List<Command<?>> planCommands(long logTimeMillis) {
-        Map<NodeId, Integer> delayMicrosByNode = new HashMap<>();
-        for (NodeRecord node : nodes.getNodes()) {
-            if (node.isAlive()) {
-                heartbeats
-                        .findReport(node.getId())
-                        .ifPresent(report -> delayMicrosByNode.put(
-                                node.getId(), report.getHeartbeat().taskDelayMicros()));
-            }
-        }
-        slowNodes = SlowNodes.compareDelays(delayMicrosByNode);
+        slowNodes = SlowNodes.compareDelays(nodes.getNodes().stream()
+                .filter(NodeRecord::isAlive)
+                .flatMap(node -> heartbeats.findReport(node.getId()).stream())
+                .map(NodeReport::getHeartbeat)
+                .toList());
         return List.of();
     }
 }

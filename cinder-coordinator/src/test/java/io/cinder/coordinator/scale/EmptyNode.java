@@ -195,7 +195,8 @@ final class EmptyNode {
                 /* refusesLoads= */ false,
                 /* reclaimableBytes= */ 0,
                 /* refusesCopies= */ false,
-                /* taskDelayMicros= */ 0);
+                /* taskDelayMicros= */ 0,
+/* pushDelayMicros= */ 0);
         var _ = client.call(heartbeat, HEARTBEAT_INTERVAL);
     }
 }

@@ -62,8 +62,12 @@ final class Flow {
 
     /// Returns whether the oldest new load has waited longer than [#MAX_FIFO_WAIT_NANOS].
     boolean hasStaleRequest(long nowNanos) {
-        return !newRequests.isEmpty()
-                && nowNanos - newRequests.firstEntry().getValue().startNanos() > MAX_FIFO_WAIT_NANOS;
+        return getLongestWaitNanos(nowNanos) > MAX_FIFO_WAIT_NANOS;
+    }
+
+    /// Returns how long the oldest new load has waited, or 0.
+    long getLongestWaitNanos(long nowNanos) {
+        return newRequests.isEmpty() ? 0 : nowNanos - newRequests.firstEntry().getValue().startNanos();
     }
 
     /// Admitted loads come first, oldest first, so that work is concentrated on few loads, which then finish.

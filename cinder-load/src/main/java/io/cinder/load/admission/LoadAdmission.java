@@ -1,5 +1,6 @@
 package io.cinder.load.admission;
 
+import java.time.Duration;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Scheduler;
@@ -38,8 +39,9 @@ public final class LoadAdmission {
     /// The messages and the fsyncs of a tiny load cost about as much as this fraction of a chunk.
     private static final int MIN_COST_DIVISOR = 32;
 
-    /// Fewer large loads also wait at times when they merely arrive together.
-    private static final int MIN_BACKLOG_LOAD_COUNT = 4;
+    /// Fewer large loads also wait when they merely arrive together, or during a stall of a second. They finish
+    /// quickly at full speed, while the paced rate of a backlog can be below that of their arrivals.
+    private static final int MIN_BACKLOG_LOAD_COUNT = 8;
 
     private final Scheduler scheduler;
     private final long capacityBytes;
@@ -87,6 +89,16 @@ public final class LoadAdmission {
     /// Returns the number of loads that wait for their first grant. Any thread may call this.
     public long getWaitingCount() {
         return waitingCount.get();
+    }
+
+    /// Returns how long the oldest load has waited for its first grant. A slow flow would wait on any node.
+    public Duration getDelay() {
+        long nowNanos = scheduler.getNanoTime();
+        return Duration.ofNanos(waitingFlows.stream()
+                .filter(flow -> !flow.isSlow())
+                .mapToLong(flow -> flow.getLongestWaitNanos(nowNanos))
+                .max()
+                .orElse(0));
     }
 
     /// Grants run in a task of their own, so that no load is called back in the middle of a step.

@@ -78,6 +78,11 @@ public final class PipelineFactory {
                 Math.ceilDiv(config.memoryBudgetBytes() / 8 * 3, InputFeeder.MAX_WAITING_BYTES));
     }
 
+    /// See [LoadAdmission#getDelay].
+    public Duration getAdmissionDelay() {
+        return context.admission().getDelay();
+    }
+
     public LoadPipeline createPipeline(FlowKey flowKey, InputQueue input, InputOptions options) {
         lastPushNanos = context.scheduler().getNanoTime();
         return new LoadPipeline(context, flowKey, input, options);

@@ -1,5 +1,7 @@
 package io.cinder.load.push;
 
+import io.cinder.protocol.transaction.LoadSource;
+import java.time.Duration;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.cinder.core.error.CinderException;
@@ -40,6 +42,7 @@ public final class PushService {
     private final Scheduler scheduler;
     private final AttemptTracker attemptTracker;
     private final PushMetrics metrics;
+    private final UploadMeter uploads = new UploadMeter();
     private final LoadMemory.Account sessionBufferAccount;
 
     public PushService(Loader loader, PrometheusRegistry registry) {
@@ -125,6 +128,11 @@ public final class PushService {
         return runPush(request, () -> transaction.createPush(request, body, table));
     }
 
+    /// Returns how long a large push would now wait for admission and for the link. It runs on the event loop.
+    public Duration getPushDelay() {
+        return loader.pipelines().getAdmissionDelay().plus(uploads.getDelay(scheduler.getNanoTime()));
+    }
+
     /// Counts the rows of a two-phase transaction that this node has committed.
     public void recordCommit(LoadCounters counters) {
         metrics.recordCommit(counters);
@@ -169,6 +177,10 @@ public final class PushService {
         metrics.recordStart();
         return push.start().thenApply(report -> {
             metrics.recordReport(report, push.pipeline.getWorkerTime());
+            // The input of a statement comes from its query, not from the link.
+            if (request.source() == LoadSource.PUSH) {
+                uploads.recordUpload(report.counters().inputBytes(), report.timings().read(), scheduler.getNanoTime());
+            }
             if (report.outcome() instanceof PushOutcome.Failed(CinderException error)) {
                 logFailure(
                         request.databaseName() + "." + request.tableName(),

@@ -332,7 +332,8 @@ final class PrepareRound {
 
     /// No load waits for the remaining replicas, but later loads can choose tablets that will need no repair.
     private void scheduleLatenessCheck() {
-        latenessTimer = scheduler.schedule(LATENESS_TOLERANCE.plusNanos(scheduler.getNanoTime() - startNanos), () -> {
+        Duration tolerance = context.node().peerHealth().adjustTolerance(LATENESS_TOLERANCE);
+        latenessTimer = scheduler.schedule(tolerance.plusNanos(scheduler.getNanoTime() - startNanos), () -> {
             for (PrepareDestination destination : destinations.values()) {
                 if (destination.runningCallCount > 0) {
                     context.node().peerHealth().suspectNode(destination.nodeId);

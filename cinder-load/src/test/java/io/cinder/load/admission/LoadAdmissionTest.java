@@ -168,6 +168,16 @@ class LoadAdmissionTest {
     }
 
     @Test
+    void reportsWaitOfOldestLoadUntilQueueHasDrained() {
+        List<Load> loads = startLoads(BURST, 100, 1);
+        simulation.runFor(CHUNK_TIME.multipliedBy(10));
+        assertThat(admission.getDelay()).isEqualTo(CHUNK_TIME.multipliedBy(10));
+
+        simulation.runUntil(() -> countLoaded(loads) == loads.size(), Duration.ofMinutes(1));
+        assertThat(admission.getDelay()).isZero();
+    }
+
+    @Test
     void refusesOnlyLoadsOfLongestQueueAtLimit() {
         List<Load> others = startLoads(new FlowKey("analyst", "retail", "sales", SizeClass.LARGE), 100, 10);
         List<Load> burst = startLoads(BURST, 2_000, 10);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 ///     release 0.2.0
 /// @param refusesCopies whether no disk can store what repair fetches; false up to release 0.2.0
 /// @param taskDelayMicros see `Workers.getTaskDelay`; 0 up to release 0.3.0
+/// @param pushDelayMicros see `PushService.getPushDelay`; 0 up to release 0.3.0
 @TypeId(131)
 public record Heartbeat(
         NodeIncarnation incarnation,
@@ -39,7 +40,8 @@ public record Heartbeat(
         boolean refusesLoads,
         long reclaimableBytes,
         boolean refusesCopies,
-        int taskDelayMicros)
+        int taskDelayMicros,
+        int pushDelayMicros)
         implements LeaderRequest<Heartbeat.Response> {
     /// Returns the heartbeat of a node that stores no rows, and has applied the log through `logIndex`.
     public static Heartbeat ofEmptyNode(
@@ -61,7 +63,8 @@ public record Heartbeat(
                 /* refusesLoads= */ false,
                 /* reclaimableBytes= */ 0,
                 /* refusesCopies= */ false,
-                /* taskDelayMicros= */ 0);
+                /* taskDelayMicros= */ 0,
+/* pushDelayMicros= */ 0);
     }
 
     /// Changes to the set of replicas with gaps.

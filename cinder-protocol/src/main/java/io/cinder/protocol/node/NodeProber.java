@@ -16,7 +16,10 @@ import java.util.function.Function;
 /// Renews the suspicion of a node for as long as it answers probes late. It belongs to the event loop.
 ///
 /// Otherwise clients' requests would test a stalled node whenever its suspicion expires, which delays 2% of them.
+/// Among hundreds of nodes, most suspicions affect no request, so probes are frequent only while one does.
 public final class NodeProber {
+    private static final Duration IDLE_INTERVAL = SlowNodePolicy.SUSPICION_DURATION.dividedBy(4);
+
     private final Scheduler scheduler;
     private final Rpc rpc;
     private final PeerHealth health;
@@ -49,22 +52,27 @@ public final class NodeProber {
     }
 
     private void sendProbe(NodeId nodeId) {
+        boolean isNeeded = health.takeAvoidance(nodeId);
+        PeerHealth.Status status = health.getStatus(nodeId);
+        // This class has no request for the node.
+        health.takeAvoidance(nodeId);
         NodeDescriptor node = findNode.apply(nodeId).orElse(null);
-        if (node == null || health.isHealthy(nodeId)) {
+        if (node == null || status.compareTo(PeerHealth.Status.SUSPECTED) < 0) {
             probedNodeIds.remove(nodeId);
-        } else if (health.getStatus(nodeId) == PeerHealth.Status.DOWN) {
+        } else if (status == PeerHealth.Status.DOWN) {
             // When the node returns, it first has to catch up.
-            renewSuspicion(nodeId, SlowNodePolicy.SUSPICION_DURATION.dividedBy(4));
+            renewSuspicion(nodeId, IDLE_INTERVAL);
         } else {
             long requestNanos = scheduler.getNanoTime();
+            Duration interval = isNeeded ? SlowNodePolicy.PROBE_INTERVAL : IDLE_INTERVAL;
             Futures.addCallback(
-                    rpc.call(node.address(), new ProbeNode(), SlowNodePolicy.PROBE_TIMEOUT),
+                    rpc.call(node.address(), new ProbeNode(), health.adjustTolerance(SlowNodePolicy.PROBE_TIMEOUT)),
                     scheduler,
                     _ -> {
                         health.recordResponse(nodeId, requestNanos);
-                        scheduleProbe(nodeId, SlowNodePolicy.PROBE_INTERVAL);
+                        scheduleProbe(nodeId, interval);
                     },
-                    _ -> renewSuspicion(nodeId, SlowNodePolicy.PROBE_INTERVAL));
+                    _ -> renewSuspicion(nodeId, interval));
         }
     }
 

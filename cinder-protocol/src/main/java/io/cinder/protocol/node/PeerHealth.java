@@ -1,5 +1,8 @@
 package io.cinder.protocol.node;
 
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.Set;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.membership.NodeDescriptor;
@@ -35,6 +38,7 @@ public final class PeerHealth {
     private final Function<NodeId, Optional<NodeDescriptor>> findNode;
     private final Map<NodeId, Long> suspicionNanosByNode = new ConcurrentHashMap<>();
     private final Map<NodeId, Response> lastResponses = new ConcurrentHashMap<>();
+    private final Set<NodeId> avoidedNodeIds = ConcurrentHashMap.newKeySet();
     private final Map<NodeId, PeerWriteQueue> writeQueues = new HashMap<>();
     private Consumer<NodeId> suspicionListener = _ -> {};
     private volatile SlowNodes slowNodes = SlowNodes.NONE;
@@ -74,6 +78,11 @@ public final class PeerHealth {
         return slowNodes.getSlowdown(nodeId);
     }
 
+    /// Returns `tolerance`, or the longer delay that is usual while the whole cluster is busy.
+    public Duration adjustTolerance(Duration tolerance) {
+        return Comparators.max(tolerance, slowNodes.getUsualDelay());
+    }
+
     public PeerWriteQueue getWriteQueue(NodeId nodeId) {
         return writeQueues.computeIfAbsent(nodeId, _ -> new PeerWriteQueue(scheduler));
     }
@@ -89,12 +98,18 @@ public final class PeerHealth {
             return Status.RESPONSIVE;
         }
         if (scheduler.getNanoTime() - suspicionNanos < SlowNodePolicy.SUSPICION_DURATION.toNanos()) {
+            avoidedNodeIds.add(nodeId);
             return Status.SUSPECTED;
         }
         Response response = lastResponses.get(nodeId);
         return response != null && response.responseNanos() - suspicionNanos > 0
                 ? Status.RESPONSIVE
                 : Status.UNCONFIRMED;
+    }
+
+    /// Returns whether any caller has found the node suspected since the previous call.
+    boolean takeAvoidance(NodeId nodeId) {
+        return avoidedNodeIds.remove(nodeId);
     }
 
     /// Returns whether the node is alive and not suspected.

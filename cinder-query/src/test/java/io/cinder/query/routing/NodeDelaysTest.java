@@ -19,7 +19,7 @@ class NodeDelaysTest {
     @Test
     void leavesSlowNodeItsShareOfTheKeysThatItHad() {
         List<Long> usualKeys = listKeysOfFirstNode(SlowNodes.NONE);
-        List<Long> remainingKeys = listKeysOfFirstNode(new SlowNodes(Map.of(FIRST, 200)));
+        List<Long> remainingKeys = listKeysOfFirstNode(new SlowNodes(Map.of(FIRST, 200), Map.of(), 0));
 
         assertThat(usualKeys).hasSizeBetween(450, 550).containsAll(remainingKeys);
         assertThat(remainingKeys).hasSizeBetween(100, 150);
@@ -27,7 +27,7 @@ class NodeDelaysTest {
 
     @Test
     void movesNoKeyBetweenEquallySlowNodes() {
-        assertThat(listKeysOfFirstNode(new SlowNodes(Map.of(FIRST, 500, SECOND, 500))))
+        assertThat(listKeysOfFirstNode(new SlowNodes(Map.of(FIRST, 500, SECOND, 500), Map.of(), 0)))
                 .isEqualTo(listKeysOfFirstNode(SlowNodes.NONE));
     }
 

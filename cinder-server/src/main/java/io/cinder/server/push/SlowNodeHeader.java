@@ -62,6 +62,6 @@ public final class SlowNodeHeader {
         return peer.state() != NodeState.ALIVE || response.silentNodeIds().contains(peer.getId())
                 ? SILENT_PERCENT
                 : (int) Math.ceil(
-                        FULL_PERCENT * node.peerHealth().getSlowNodes().getShare(peer.getId()));
+                        FULL_PERCENT * node.peerHealth().getSlowNodes().getClientShare(peer.getId()));
     }
 }

@@ -1,5 +1,6 @@
 package io.cinder.storage.publish;
 
+import com.google.common.primitives.Ints;
 import com.google.common.collect.Iterables;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -68,7 +69,7 @@ public final class HeartbeatSender {
     }
 
     /// Sends a heartbeat, unless the previous one is unanswered.
-    public void sendHeartbeat(long appliedIndex, DurableState durable, StorageStatistics statistics) {
+    public void sendHeartbeat(long appliedIndex, DurableState durable, StorageStatistics statistics, Duration pushDelay) {
         if (sending) {
             return;
         }
@@ -91,7 +92,8 @@ public final class HeartbeatSender {
                 statistics.reclaimableBytes(),
                 statistics.refusesCopies(),
                 (int) TimeUnit.MICROSECONDS.convert(
-                        context.environment().workers().getTaskDelay()));
+                        context.environment().workers().getTaskDelay()),
+ Ints.saturatedCast(TimeUnit.MICROSECONDS.convert(pushDelay)));
         Futures.addCallback(
                 context.coordinator().call(heartbeat, HEARTBEAT_TIMEOUT),
                 context.environment().scheduler(),
