@@ -152,7 +152,7 @@ record ClusterState(
                 new TransactionCommands(nodes, catalog, allocator, labels, transactions, overwrites, tablets);
         transactionCommands.registerHandlers(handlers);
         var deferredBegins = new DeferredBeginCommands(store, nodes, catalog, transactions, history);
- deferredBegins.registerHandlers(handlers, committer);
+        deferredBegins.registerHandlers(handlers, committer);
         var statuses = new TransactionStatusReader(catalog, tablets, labels, transactions, history);
         new TwoPhaseCommands(nodes, transactionCommands, statuses).registerHandlers(handlers);
         var users = new UserRegistry(store);

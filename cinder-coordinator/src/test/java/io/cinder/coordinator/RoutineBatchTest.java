@@ -1,8 +1,5 @@
 package io.cinder.coordinator;
 
-import io.cinder.protocol.transaction.LoadSource;
-import io.cinder.protocol.transaction.BeginAndCommit;
-import io.cinder.protocol.transaction.BeginTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -14,7 +11,10 @@ import io.cinder.protocol.routine.ListRoutineLoads;
 import io.cinder.protocol.routine.RoutineLoadSpec;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.protocol.transaction.AbortTransaction;
+import io.cinder.protocol.transaction.BeginAndCommit;
+import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.LoadSource;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,13 +135,19 @@ class RoutineBatchTest {
                 createOffsets(startOffset),
                 createOffsets(endOffset),
                 List.of(),
- /* begin= */ null);
+                /* begin= */ null);
     }
 
     private CommitRoutineBatch reserveBatch(long startOffset, long endOffset) {
         BeginTransaction push = cluster.createBegin(table, null);
         var begin = new BeginTransaction(
-                push.loader(), push.requestNumber(), table.id(), null, push.userName(), push.timeout(), LoadSource.ROUTINE_LOAD);
+                push.loader(),
+                push.requestNumber(),
+                table.id(),
+                null,
+                push.userName(),
+                push.timeout(),
+                LoadSource.ROUTINE_LOAD);
         BeginAndCommit load = cluster.reserveLoad(table, begin, cluster.prepareLoad(table, null, 0));
         return new CommitRoutineBatch(
                 load.commit(), EPOCH, createOffsets(startOffset), createOffsets(endOffset), List.of(), load.begin());

@@ -107,7 +107,7 @@ final class ScriptedNode {
                 reclaimableBytes,
                 refusesCopies,
                 taskDelayMicros,
-/* pushDelayMicros= */ 0);
+                /* pushDelayMicros= */ 0);
     }
 
     private void sendHeartbeats() {

@@ -18,6 +18,7 @@ import io.cinder.protocol.membership.NodeIncarnation;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.node.NodeProber;
+import io.cinder.protocol.node.PeerHealth;
 import io.cinder.query.engine.QueryConfig;
 import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
@@ -161,6 +162,8 @@ final class CostedQueryCluster {
         /// Whether clients send it lookups.
         boolean isReceiving = true;
 
+        final PeerHealth peerHealth;
+
         private final int slowdown;
         private final Scheduler loop;
         private final QueryMemoryPool memory;
@@ -181,6 +184,7 @@ final class CostedQueryCluster {
                     this, this, simulated.disk(), simulated.wallClock(), simulated.random(), simulated.memory());
             var context = new NodeContext(
                     environment, new NodeIncarnation(new NodeId(index), 1), process.getRpc(), null, tables, 0);
+            peerHealth = context.peerHealth();
             QueryConfig config = QueryConfig.forHeap(4L << 30);
             MemoryPool pool = environment.memory().getPool(MemoryShare.QUERY);
             memory = new QueryMemoryPool(pool, pool.getLimitBytes());

@@ -102,9 +102,11 @@ public record NodeServices(
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("cinder_node_slowdown")
-                .help("How many times as long a step or a push takes here as on the median node; 1 unless work avoids this node")
-                .callback(callback -> callback.call(
-                        context.peerHealth().getSlowNodes().getPushSlowdown(context.incarnation().nodeId())))
+                .help(
+                        "How many times as long a step or a push takes here as on the median node; 1 unless work avoids this node")
+                .callback(callback -> callback.call(context.peerHealth()
+                        .getSlowNodes()
+                        .getPushSlowdown(context.incarnation().nodeId())))
                 .register(registry);
     }
 }

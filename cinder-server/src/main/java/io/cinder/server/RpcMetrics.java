@@ -1,8 +1,8 @@
 package io.cinder.server;
 
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.cinder.protocol.rpc.FrameCounter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 
 /// The internal messages that a process sends.
 final class RpcMetrics {

@@ -1,6 +1,5 @@
 package io.cinder.server;
 
-import io.cinder.protocol.rpc.FrameCounter;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -16,6 +15,7 @@ import io.cinder.core.runtime.system.LocalDisk;
 import io.cinder.core.runtime.system.PooledWorkers;
 import io.cinder.protocol.coordinator.CoordinatorClient;
 import io.cinder.protocol.coordinator.RetryingCoordinatorClient;
+import io.cinder.protocol.rpc.FrameCounter;
 import io.cinder.protocol.rpc.Rpc;
 import io.cinder.protocol.rpc.TransportRpc;
 import io.cinder.protocol.transport.Address;
@@ -123,8 +123,8 @@ final class ServerProcess {
         Rpc mainRpc = createOnEventLoop(() -> new TransportRpc(scheduler, transport, environment.random(), sentFrames));
         var laneLoop = new NettyScheduler("lane-loop", ServerProcess::haltProcess);
         laneScheduler = laneLoop;
-        laneRpc = createOnEventLoop(
-                () -> new TransportRpc(laneLoop, transport.openLane(laneLoop, laneClasses), environment.random(), sentFrames));
+        laneRpc = createOnEventLoop(() -> new TransportRpc(
+                laneLoop, transport.openLane(laneLoop, laneClasses), environment.random(), sentFrames));
         rpc = laneClasses.equals(ControlLane.TRAFFIC_CLASSES)
                 ? ControlLane.combineEndpoints(scheduler, mainRpc, laneLoop, laneRpc)
                 : mainRpc;

@@ -1,17 +1,17 @@
 package io.cinder.simulation;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.cinder.protocol.transport.TrafficClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.node.PeerHealth;
+import io.cinder.protocol.transport.TrafficClass;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -1,35 +1,36 @@
 package io.cinder.simulation;
 
-import io.cinder.simulation.cluster.SimulatedNode;
-import io.cinder.simulation.cluster.SimulatedCluster;
-import io.cinder.protocol.metadata.TableDefinition;
-import io.cinder.protocol.ddl.CreateTable;
-import io.cinder.protocol.ddl.CreateDatabase;
-import io.cinder.protocol.coordinator.CoordinatorClient;
-import io.cinder.core.schema.TableSchema;
-import io.cinder.core.schema.DataType;
-import io.cinder.core.schema.Column;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cinder.core.id.Label;
-import io.cinder.testkit.Simulation;
-import io.cinder.format.InputDialect;
-import io.cinder.load.push.PushReport;
-import io.cinder.load.push.PushOutcome;
-import io.cinder.load.push.PushOptions;
-import io.cinder.load.push.PushRequest;
-import io.cinder.load.pipeline.InputQueue;
-import io.cinder.load.push.PushService;
-import io.cinder.protocol.membership.SlowNodes;
 import io.cinder.core.id.NodeId;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CompletableFuture;
+import io.cinder.core.schema.Column;
+import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TableSchema;
+import io.cinder.format.InputDialect;
+import io.cinder.load.pipeline.InputQueue;
+import io.cinder.load.push.PushOptions;
+import io.cinder.load.push.PushOutcome;
+import io.cinder.load.push.PushReport;
+import io.cinder.load.push.PushRequest;
+import io.cinder.load.push.PushService;
+import io.cinder.protocol.coordinator.CoordinatorClient;
+import io.cinder.protocol.ddl.CreateDatabase;
+import io.cinder.protocol.ddl.CreateTable;
+import io.cinder.protocol.membership.SlowNodes;
+import io.cinder.protocol.metadata.TableDefinition;
+import io.cinder.simulation.cluster.SimulatedCluster;
+import io.cinder.simulation.cluster.SimulatedNode;
+import io.cinder.testkit.Simulation;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
-import java.util.Map;
-import java.util.List;
-import java.time.Duration;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /// The first node receives its pushes over a slow link, and has no other fault.
 class SlowUploadsTest {
@@ -138,8 +139,11 @@ class SlowUploadsTest {
 
     /// Returns what each node tells its clients of `subject`.
     private List<Double> listClientShares(SimulatedNode subject) {
-        NodeId nodeId = subject.findServices().orElseThrow().context().incarnation().nodeId();
-        return nodes.stream().map(node -> getSlowNodes(node).getClientShare(nodeId)).toList();
+        NodeId nodeId =
+                subject.findServices().orElseThrow().context().incarnation().nodeId();
+        return nodes.stream()
+                .map(node -> getSlowNodes(node).getClientShare(nodeId))
+                .toList();
     }
 
     private static SlowNodes getSlowNodes(SimulatedNode node) {

@@ -1,7 +1,5 @@
 package io.cinder.storage;
 
-import java.util.function.Supplier;
-import java.time.Duration;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Scheduler;
@@ -55,11 +53,13 @@ import io.cinder.storage.store.StorageDisk;
 import io.cinder.storage.view.DeltaRecovery;
 import io.cinder.storage.view.ViewBuffers;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -292,7 +292,11 @@ public final class StorageService {
         Runnable sendHeartbeat = () -> {
             metrics.refreshStatistics();
             if (lifecycle.isServing()) {
-                heartbeats.sendHeartbeat(subscriber.getAppliedIndex(), checkpointer.getDurableState(), getStatistics(), pushDelaySource.get());
+                heartbeats.sendHeartbeat(
+                        subscriber.getAppliedIndex(),
+                        checkpointer.getDurableState(),
+                        getStatistics(),
+                        pushDelaySource.get());
             }
         };
         Runnable writeCheckpoint = () -> checkpointer.writeCheckpointIfDue(repairs.getRepairedBytes(), sendHeartbeat);

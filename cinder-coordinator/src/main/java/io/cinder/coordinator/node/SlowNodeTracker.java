@@ -1,12 +1,9 @@
 package io.cinder.coordinator.node;
 
 import io.cinder.coordinator.machine.LeaderTask;
-import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.SlowNodes;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /// Compares the delays of the live nodes, once per pass, because each heartbeat's response carries the result.
 /// Confined to the event loop.

@@ -1,6 +1,5 @@
 package io.cinder.coordinator.routine;
 
-import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.coordinator.transaction.DeferredBeginCommands;
 import io.cinder.coordinator.transaction.OpenTransaction;
 import io.cinder.coordinator.transaction.OpenTransactions;
@@ -10,6 +9,7 @@ import io.cinder.protocol.routine.RoutineLoadJob;
 import io.cinder.protocol.routine.SkippedRecord;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.DeferredBegin;
 import java.util.Optional;
 
 /// Applies [CommitRoutineBatch]. Confined to the event loop.
@@ -18,10 +18,13 @@ record BatchCommitter(
         OffsetStore offsets,
         JobStatistics statistics,
         OpenTransactions transactions,
-        TransactionCommitter committer, DeferredBeginCommands deferredBegins) {
+        TransactionCommitter committer,
+        DeferredBeginCommands deferredBegins) {
     CommitTransaction.Response commitBatch(CommitRoutineBatch batch) {
         DeferredBegin begin = batch.begin();
-        return begin == null ? commitBegunBatch(batch) : deferredBegins.beginAndCommit(begin, () -> commitBegunBatch(batch));
+        return begin == null
+                ? commitBegunBatch(batch)
+                : deferredBegins.beginAndCommit(begin, () -> commitBegunBatch(batch));
     }
 
     private CommitTransaction.Response commitBegunBatch(CommitRoutineBatch batch) {

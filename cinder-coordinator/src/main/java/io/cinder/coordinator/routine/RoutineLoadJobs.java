@@ -1,12 +1,12 @@
 package io.cinder.coordinator.routine;
 
-import io.cinder.coordinator.transaction.DeferredBeginCommands;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.coordinator.transaction.DeferredBeginCommands;
 import io.cinder.coordinator.transaction.OpenTransactions;
 import io.cinder.coordinator.transaction.TransactionCommitter;
 import io.cinder.coordinator.user.JobAuthorizer;
@@ -77,7 +77,7 @@ public final class RoutineLoadJobs {
             HandlerRegistry handlers,
             OpenTransactions transactions,
             TransactionCommitter committer,
- DeferredBeginCommands deferredBegins,
+            DeferredBeginCommands deferredBegins,
             JobAuthorizer authorizer) {
         new JobCommands(store, catalog, this, offsets, authorizer).registerHandlers(handlers);
         handlers.addCommand(

@@ -1,6 +1,5 @@
 package io.cinder.coordinator.transaction;
 
-import java.util.function.Supplier;
 import com.google.common.collect.Streams;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.HandlerRegistry;
@@ -16,6 +15,7 @@ import io.cinder.protocol.transaction.CommitTransaction;
 import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.protocol.transaction.WriteTarget;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /// Applies the commands of pushes that started without a log entry; see [ReservationService].
 ///
@@ -23,7 +23,11 @@ import java.util.Optional;
 /// longer one logs its begin by itself. Until then, the label's state is unchanged, and the history has no record of
 /// the attempt. Unused reservations leave gaps between transaction IDs.
 public record DeferredBeginCommands(
-        StateStore store, NodeRegistry nodes, CatalogState catalog, OpenTransactions transactions, TransactionHistory history) {
+        StateStore store,
+        NodeRegistry nodes,
+        CatalogState catalog,
+        OpenTransactions transactions,
+        TransactionHistory history) {
     @TypeId(163)
     record ReserveIds(int count) implements Command<TransactionId> {}
 
@@ -32,7 +36,9 @@ public record DeferredBeginCommands(
                 ReserveIds.class,
                 command -> new TransactionId(transactions.getIds().reserveIds(command.count())));
         handlers.addCommand(DeferredBegin.class, this::beginTransaction);
-        handlers.addCommand(BeginAndCommit.class, command -> beginAndCommit(command.begin(), () -> committer.commitTransaction(command.commit())));
+        handlers.addCommand(
+                BeginAndCommit.class,
+                command -> beginAndCommit(command.begin(), () -> committer.commitTransaction(command.commit())));
     }
 
     /// Applies `begin`, and then `commit` unless the reservation has expired.

@@ -1,6 +1,5 @@
 package io.cinder.coordinator.transaction;
 
-import io.cinder.protocol.transaction.LoadSource;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.coordinator.catalog.CatalogState;
@@ -26,6 +25,7 @@ import io.cinder.protocol.transaction.AddTargets;
 import io.cinder.protocol.transaction.BeginTransaction;
 import io.cinder.protocol.transaction.CommittedLoad;
 import io.cinder.protocol.transaction.CreatePartitions;
+import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.WriteTarget;
 import java.time.Duration;
 import java.util.List;
@@ -147,10 +147,15 @@ public final class TransactionCommands {
             return Optional.empty();
         }
         return Optional.of(getTables(command))
-                .filter(tables -> label == null || (transactions
-                                .copyAttempts(tables.getFirst().getDescriptor().databaseId(), label)
-                                .isEmpty()
-                        && findCommittedLoad(command).isEmpty()));
+                .filter(tables -> label == null
+                        || (transactions
+                                        .copyAttempts(
+                                                tables.getFirst()
+                                                        .getDescriptor()
+                                                        .databaseId(),
+                                                label)
+                                        .isEmpty()
+                                && findCommittedLoad(command).isEmpty()));
     }
 
     private AddTargets.Response addTargets(AddTargets command) {

@@ -196,7 +196,7 @@ final class EmptyNode {
                 /* reclaimableBytes= */ 0,
                 /* refusesCopies= */ false,
                 /* taskDelayMicros= */ 0,
-/* pushDelayMicros= */ 0);
+                /* pushDelayMicros= */ 0);
         var _ = client.call(heartbeat, HEARTBEAT_INTERVAL);
     }
 }

@@ -67,7 +67,9 @@ final class Flow {
 
     /// Returns how long the oldest new load has waited, or 0.
     long getLongestWaitNanos(long nowNanos) {
-        return newRequests.isEmpty() ? 0 : nowNanos - newRequests.firstEntry().getValue().startNanos();
+        return newRequests.isEmpty()
+                ? 0
+                : nowNanos - newRequests.firstEntry().getValue().startNanos();
     }
 
     /// Admitted loads come first, oldest first, so that work is concentrated on few loads, which then finish.

@@ -1,10 +1,10 @@
 package io.cinder.load.admission;
 
-import java.time.Duration;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.load.admission.Flow.Request;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,7 +1,5 @@
 package io.cinder.load.push;
 
-import io.cinder.protocol.transaction.LoadSource;
-import java.time.Duration;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.cinder.core.error.CinderException;
@@ -16,12 +14,14 @@ import io.cinder.load.pipeline.InputQueue;
 import io.cinder.protocol.metadata.Catalog;
 import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.transaction.LoadCounters;
+import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.WriteTarget;
 import io.cinder.protocol.twophase.Addressing;
 import io.cinder.protocol.twophase.TransactionStatus;
 import io.cinder.protocol.user.Privilege;
 import io.cinder.protocol.user.UserAccount;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -179,7 +179,8 @@ public final class PushService {
             metrics.recordReport(report, push.pipeline.getWorkerTime());
             // The input of a statement comes from its query, not from the link.
             if (request.source() == LoadSource.PUSH) {
-                uploads.recordUpload(report.counters().inputBytes(), report.timings().read(), scheduler.getNanoTime());
+                uploads.recordUpload(
+                        report.counters().inputBytes(), report.timings().read(), scheduler.getNanoTime());
             }
             if (report.outcome() instanceof PushOutcome.Failed(CinderException error)) {
                 logFailure(

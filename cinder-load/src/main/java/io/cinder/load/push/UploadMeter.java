@@ -1,8 +1,8 @@
 package io.cinder.load.push;
 
-import java.util.Queue;
-import java.time.Duration;
 import com.google.common.collect.EvictingQueue;
+import java.time.Duration;
+import java.util.Queue;
 
 /// Measures the link on which a node receives pushes. It belongs to the event loop.
 ///

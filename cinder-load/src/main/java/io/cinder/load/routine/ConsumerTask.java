@@ -314,7 +314,12 @@ final class ConsumerTask {
                                 Fingerprint.NONE,
                                 batch.counters(),
                                 commit -> new CommitRoutineBatch(
-                                        commit, job.epoch(), batch.start(), batch.end(), batch.skippedRecords(), transaction.takeDeferredBegin()))));
+                                        commit,
+                                        job.epoch(),
+                                        batch.start(),
+                                        batch.end(),
+                                        batch.skippedRecords(),
+                                        transaction.takeDeferredBegin()))));
     }
 
     private <T> CompletableFuture<T> measureStage(Stage stage, Supplier<CompletableFuture<T>> step) {

@@ -125,9 +125,7 @@ public final class TransactionFactory {
         BeginTransaction begin = createBegin(request, descriptor.id());
 
         return context.running()
-                .trackBegin(
-                        begin,
-                        logBegin(begin))
+                .trackBegin(begin, logBegin(begin))
                 .thenApply(response -> openPartitionLoad(
                         ((BeginTransaction.Started) response.outcome()).transactionId(), descriptor, partition));
     }
@@ -254,11 +252,13 @@ public final class TransactionFactory {
     }
 
     private CompletableFuture<BeginOutcome> sendBegin(TableDescriptor table, BeginTransaction begin) {
-        return context.running().trackBegin(begin, requestId(begin)).thenCompose(response -> switch (response.outcome()) {
-            case BeginTransaction.LabelCommitted committed ->
-                CompletableFuture.completedFuture(new BeginOutcome.LabelCommitted(table, committed.load()));
-            case BeginTransaction.Started started -> openTransaction(begin, started, response.isDeferred());
-        });
+        return context.running()
+                .trackBegin(begin, requestId(begin))
+                .thenCompose(response -> switch (response.outcome()) {
+                    case BeginTransaction.LabelCommitted committed ->
+                        CompletableFuture.completedFuture(new BeginOutcome.LabelCommitted(table, committed.load()));
+                    case BeginTransaction.Started started -> openTransaction(begin, started, response.isDeferred());
+                });
     }
 
     /// Only pushes and the batches of routine loads are frequent and short enough to gain from a deferred begin.
@@ -267,7 +267,8 @@ public final class TransactionFactory {
             return context.callCoordinator(new ReserveTransaction(begin));
         }
         if (begin.source() != LoadSource.ROUTINE_LOAD
-                || !Feature.ROUTINE_DEFERRED_BEGIN.isEnabled(metadata.getCachedCatalog().featureLevel())) {
+                || !Feature.ROUTINE_DEFERRED_BEGIN.isEnabled(
+                        metadata.getCachedCatalog().featureLevel())) {
             return logBegin(begin);
         }
         // A busy leader refuses reservations to slow down pushes. That must not end a task, whose rate is fixed.

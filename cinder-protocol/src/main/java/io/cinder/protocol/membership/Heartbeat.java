@@ -64,7 +64,7 @@ public record Heartbeat(
                 /* reclaimableBytes= */ 0,
                 /* refusesCopies= */ false,
                 /* taskDelayMicros= */ 0,
-/* pushDelayMicros= */ 0);
+                /* pushDelayMicros= */ 0);
     }
 
     /// Changes to the set of replicas with gaps.

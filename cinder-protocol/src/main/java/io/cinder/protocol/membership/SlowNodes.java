@@ -1,12 +1,12 @@
 package io.cinder.protocol.membership;
 
-import java.util.function.ToIntFunction;
-import java.util.Collection;
-import java.time.temporal.ChronoUnit;
-import java.time.Duration;
 import io.cinder.core.id.NodeId;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 
 /// The nodes that are much slower than the median node.
 ///

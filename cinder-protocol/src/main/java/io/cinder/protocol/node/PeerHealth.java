@@ -1,16 +1,16 @@
 package io.cinder.protocol.node;
 
 import com.google.common.collect.Comparators;
-import java.time.Duration;
-import java.util.Set;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.membership.NodeDescriptor;
 import io.cinder.protocol.membership.NodeState;
 import io.cinder.protocol.membership.SlowNodes;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;

@@ -1,11 +1,11 @@
 package io.cinder.protocol.routine;
 
-import org.jspecify.annotations.Nullable;
-import io.cinder.protocol.transaction.DeferredBegin;
 import io.cinder.core.codec.TypeId;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.transaction.CommitTransaction;
+import io.cinder.protocol.transaction.DeferredBegin;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Commits rows and moves offsets from `start` to `end` in one step, if the job still runs in `epoch` and its
 /// stored offsets equal `start`. Otherwise the transaction aborts. Exactly-once consumption rests on this check
@@ -20,5 +20,5 @@ public record CommitRoutineBatch(
         TopicOffsets start,
         TopicOffsets end,
         List<SkippedRecord> skippedRecords,
- @Nullable DeferredBegin begin)
+        @Nullable DeferredBegin begin)
         implements Command<CommitTransaction.Response> {}

@@ -1,8 +1,8 @@
 package io.cinder.protocol.rpc;
 
-import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 
 /// Counts the frames that a process sends, by message type. A response counts for its request. Thread-safe.
 public final class FrameCounter {

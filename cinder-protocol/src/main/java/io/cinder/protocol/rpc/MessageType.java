@@ -20,7 +20,11 @@ record MessageType(int typeId, String name, RecordCodec<Object> codec, RecordCod
                             .resolveType(Request.class.getTypeParameters()[0])
                             .getRawType()
                     : Empty.class;
-            return new MessageType(typeId.value(), type.getName().substring(type.getPackageName().length() + 1).replace('$', '.'), createCodec(type), createCodec(responseType));
+            return new MessageType(
+                    typeId.value(),
+                    type.getName().substring(type.getPackageName().length() + 1).replace('$', '.'),
+                    createCodec(type),
+                    createCodec(responseType));
         }
     };
 

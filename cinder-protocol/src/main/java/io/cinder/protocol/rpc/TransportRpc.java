@@ -219,9 +219,10 @@ public final class TransportRpc implements Rpc {
         Futures.addCallback(
                 invokeHandler(kind, typeId, type -> type.codec().decode(payload))
                         .thenApply(response -> {
- MessageType type = requireNonNull(handlers.get(typeId)).type();
- return encodePayload(type, type.responseCodec(), response);
- }),
+                            MessageType type =
+                                    requireNonNull(handlers.get(typeId)).type();
+                            return encodePayload(type, type.responseCodec(), response);
+                        }),
                 scheduler,
                 response -> sendFrame(route, RESPONSE, typeId, callId, response),
                 failure ->

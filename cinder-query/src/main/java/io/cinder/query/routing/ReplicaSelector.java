@@ -1,12 +1,8 @@
 package io.cinder.query.routing;
 
-import com.google.common.collect.Comparators;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Streams;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
@@ -29,22 +25,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/// Decides which replicas a [DistributedScan] asks, and when: first requests, hedges, retries and shadow scans. Event
-/// loop. Except in a split scan, an answer that no other attempt competes with costs a constant time.
+/// Sends the attempts of a [DistributedScan]: first requests, hedges, retries and shadow scans. [ScanLayout] and
+/// [ReplicaRanker] choose their nodes. Event loop.
+///
+/// Except in a split scan, an answer that no other attempt competes with costs a constant time.
 final class ReplicaSelector {
     /// The tablets of a split scan that may be requested but unread. Four nodes produce rows faster than a client
     /// reads.
     static final int MAX_READ_AHEAD_TABLET_COUNT = 4;
 
     private static final String FIRST_REASON = "first";
-    private static final int REFUSALS_PER_DELAY = 4;
-
-    /// Several times this work on one node still adds no noticeable latency.
-    private static final long MAX_LOOKUP_NANOS = SlowNodePolicy.TOLERATED_DELAY.toNanos() / 8;
-
-    /// A tablet leaves its preferred replica, which has its chunks cached, if that node's backlog exceeds another's
-    /// by one to this many hedge delays. The number is random, so that not all queries leave a node at once.
-    private static final int MAX_TOLERATED_DELAY_COUNT = 5;
 
     /// Holds the results of the attempts.
     interface Collector {
@@ -68,7 +58,8 @@ final class ReplicaSelector {
     private final PlanNode fragment;
     private final long deadlineNanos;
     private final Collector collector;
-    private final NodeBacklogs backlogs;
+    private final ReplicaRanker ranker;
+    private final HedgeTimer hedges;
     private final HedgedAttempts<ScanAttempt> attempts;
     private final List<RemoteScan> shadowScans = new ArrayList<>();
     private List<ScanTablet> tablets = List.of();
@@ -76,12 +67,8 @@ final class ReplicaSelector {
     private int unacceptedTabletCount;
     private int unreadTabletCount;
 
-    /// Whether the scan is short and has one tablet.
     private boolean isNarrow;
-
-    /// Whether the scan is that of a reducer. It gets no hedge, which would repeat the scans of all tablets.
     private boolean isReducer;
-
     private boolean isSplit;
 
     /// Whether the scan is split, and waits for its turn.
@@ -105,47 +92,23 @@ final class ReplicaSelector {
         this.fragment = fragment;
         this.deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
         this.collector = collector;
-        this.backlogs = router.getBacklogs(owner.getPriority().user());
+        this.ranker = new ReplicaRanker(router, environment, config, owner.getPriority());
         this.attempts = new HedgedAttempts<>(scheduler);
+        this.hedges = new HedgeTimer(
+                scheduler,
+                attempts,
+                router.getRetryBudget(),
+                config.hedgeDelay(),
+                this::planHedges,
+                assignments -> sendAttempts(assignments, "hedge"));
     }
 
     void start(List<ScanTarget> plannedTargets, boolean startsSplit) {
-        boolean isRemote =
-                Iterables.any(plannedTargets, target -> !target.remoteRanges().isEmpty());
-        List<ScanTarget> targets = isRemote
-                ? plannedTargets.stream().map(router::replaceUnhealthyNodes).toList()
-                : plannedTargets;
-        isReducer = targets.size() == 1 && targets.getFirst().isReducer();
-        isNarrow = targets.size() == 1
-                && !isReducer
-                && !isRemote
-                && !owner.getPriority().isLong();
-        if (isNarrow) {
-            List<NodeId> nodeIds = targets.getFirst().nodeIds();
-            nodeCount = nodeIds.size();
-            tablets = List.of(new ScanTablet(
-                    targets.getFirst(),
-                    router.getDelays()
-                            .chooseNode(
-                                    nodeIds,
-                                    PlanNode.Gather.findScan(fragment),
-                                    router.getPeerHealth().getSlowNodes(),
-                                    scheduler.getNanoTime())));
-        } else {
-            nodeCount = (int) targets.stream()
-                    .flatMap(target -> target.nodeIds().stream())
-                    .distinct()
-                    .count();
-            // Only a condition on the hash key excludes the own bucket of a tablet.
-            long expectedNanos = owner.getPriority().expectedNanos();
-            boolean isLookup = expectedNanos > 0
-                    && expectedNanos <= MAX_LOOKUP_NANOS
-                    && Iterables.any(targets, ScanTarget::excludesOwnBucket);
-            List<NodeId> preferredIds =
-                    isLookup ? ScanAssigner.assignFewNodes(targets) : ScanAssigner.assignNodes(targets, nodeCount);
-            tablets = Streams.zip(targets.stream(), preferredIds.stream(), ScanTablet::new)
-                    .toList();
-        }
+        ScanLayout layout = ScanLayout.planLayout(router, plannedTargets, fragment, owner.getPriority());
+        tablets = layout.tablets();
+        nodeCount = layout.nodeCount();
+        isNarrow = layout.isNarrow();
+        isReducer = layout.isReducer();
         unacceptedTabletCount = tablets.size();
         unreadTabletCount = tablets.size();
         if (startsSplit) {
@@ -171,7 +134,7 @@ final class ReplicaSelector {
         // Only the tablets of nodes that are not ready or busy move. The former come last, to see the others' load.
         Map<NodeId, List<ScanTablet>> assignments =
                 assignTablets(isNarrow ? tablets : ScanTablet.sortByReadiness(tablets, router::getReadiness));
-        router.getRetryBudget().recordScan(assignments.size(), scheduler.getNanoTime());
+        hedges.recordStart(assignments.size());
         sendAttempts(assignments, FIRST_REASON);
         Map<NodeId, List<ScanTablet>> movedTablets = new TreeMap<>();
         for (ScanTablet tablet : tablets) {
@@ -222,7 +185,7 @@ final class ReplicaSelector {
     }
 
     void recordBacklog(ScanAttempt attempt, Backlog backlog) {
-        backlogs.recordBacklog(attempt.scan.getNodeId(), backlog, scheduler.getNanoTime());
+        ranker.recordBacklog(attempt.scan.getNodeId(), backlog);
     }
 
     boolean isSplit() {
@@ -269,7 +232,7 @@ final class ReplicaSelector {
             for (ScanAttempt competitor : tablet.copyPendingAttempts()) {
                 hasCompetitors = true;
                 discardAttempt(competitor);
-                suspectIfOvertaken(competitor, startNanos);
+                ranker.suspectIfOvertaken(competitor.scan, startNanos);
             }
         }
         if (isTimely(attempt.scan)) {
@@ -281,8 +244,10 @@ final class ReplicaSelector {
         if (hasCompetitors || isSplit) {
             sendMissingAttempts();
         }
-        // The other nodes have about as much work, so they get twice this node's time.
-        scheduleHedge(getHedgeDelay().plusNanos(scheduler.getNanoTime() - startNanos));
+        if (isSplit || isStopped || !hasUnacceptedTablets() || !hedges.detectStragglers()) {
+            // The other nodes have about as much work, so they get twice this node's time.
+            scheduleHedge(getHedgeDelay().plusNanos(scheduler.getNanoTime() - startNanos));
+        }
     }
 
     /// Records that the reader has all rows of an accepted attempt.
@@ -384,40 +349,8 @@ final class ReplicaSelector {
         scheduleHedge(SlowNodePolicy.TOLERATED_BULK_DELAY.plusNanos(pageNanos));
     }
 
-    /// A node that has reported its queue is busy, not faulty, so loads need not avoid it.
-    private void suspectIfOvertaken(ScanAttempt competitor, long acceptedStartNanos) {
-        NodeId nodeId = competitor.scan.getNodeId();
-        if (acceptedStartNanos - competitor.scan.getStartNanos() > 2 * getBacklogNanos(nodeId)) {
-            router.suspectNode(nodeId);
-        }
-    }
-
-    private long getBacklogNanos(NodeId nodeId) {
-        return backlogs.getBacklog(nodeId, scheduler.getNanoTime())
-                .getNanos(owner.getPriority().isLong());
-    }
-
     private Map<NodeId, List<ScanTablet>> assignTablets(List<ScanTablet> requestedTablets) {
-        Multiset<NodeId> busyNodeIds = HashMultiset.create();
-        getPendingAttempts().forEach(attempt -> busyNodeIds.add(attempt.scan.getNodeId(), attempt.tablets.size()));
-        long delayNanos = config.hedgeDelay().toNanos() + owner.getPriority().expectedNanos();
-        Map<NodeId, List<ScanTablet>> assignments = new TreeMap<>();
-        for (ScanTablet tablet : requestedTablets) {
-            long toleratedNanos = environment.random().nextLong(delayNanos, MAX_TOLERATED_DELAY_COUNT * delayNanos);
-            tablet.chooseNode(
-                            router::getReadiness,
-                            this::getBacklogNanos,
-                            toleratedNanos,
-                            router.getPeerHealth()::getSlowdown,
-                            busyNodeIds)
-                    .ifPresent(nodeId -> {
-                        busyNodeIds.add(nodeId);
-                        assignments
-                                .computeIfAbsent(nodeId, _ -> new ArrayList<>())
-                                .add(tablet);
-                    });
-        }
-        return assignments;
+        return ranker.assignTablets(requestedTablets, getPendingAttempts());
     }
 
     private void sendAttempts(Map<NodeId, List<ScanTablet>> assignments, String reason) {
@@ -441,14 +374,6 @@ final class ReplicaSelector {
             return Lists.partition(assigned, isSplit ? 1 : assigned.size());
         }
         return Multimaps.asMap(Multimaps.index(assigned, ScanTablet::isRemote)).values();
-    }
-
-    /// A hedge of a scan that waits for an object store would only request its bytes again.
-    private boolean needsHedge(ScanTablet tablet) {
-        return tablet.canHedge()
-                && (!tablet.isRemote()
-                        || tablet.copyPendingAttempts().stream()
-                                .allMatch(attempt -> router.checkStalled(attempt.scan.getNodeId())));
     }
 
     private void sendAttempt(NodeId nodeId, List<ScanTablet> assigned, boolean isFirst) {
@@ -537,29 +462,12 @@ final class ReplicaSelector {
         if (isStopped || !hasUnacceptedTablets()) {
             attempts.discardAll();
         } else if (!isReducer) {
-            attempts.scheduleHedge(delay, () -> sendHedges(delay, 0));
+            hedges.scheduleHedge(delay);
         }
     }
 
-    private void sendHedges(Duration delay, int refusalCount) {
-        Map<NodeId, List<ScanTablet>> assignments =
-                assignTablets(tablets.stream().filter(this::needsHedge).toList());
-        // Behind a queue that is as long as the wait so far, a hedge would not win.
-        long nowNanos = scheduler.getNanoTime();
-        assignments
-                .entrySet()
-                .removeIf(entry -> entry.getValue().stream()
-                        .flatMap(tablet -> tablet.copyPendingAttempts().stream())
-                        .allMatch(attempt ->
-                                nowNanos - attempt.scan.getStartNanos() < 2 * getBacklogNanos(entry.getKey())));
-        if (assignments.isEmpty() || router.getRetryBudget().tryTakeTokens(assignments.size(), refusalCount)) {
-            sendAttempts(assignments, "hedge");
-            scheduleHedge(getPendingAttempts().isEmpty() ? delay : delay.multipliedBy(2));
-        } else {
-            // Under overload every delay is long. A fixed interval would then exempt every scan from the budget.
-            Duration interval = Comparators.max(config.hedgeDelay(), delay.dividedBy(REFUSALS_PER_DELAY));
-            attempts.scheduleHedge(interval, () -> sendHedges(delay, refusalCount + 1));
-        }
+    private Map<NodeId, List<ScanTablet>> planHedges() {
+        return ranker.assignHedges(tablets, getPendingAttempts());
     }
 
     private void removePending(ScanAttempt attempt) {

@@ -1,7 +1,7 @@
 package io.cinder.storage.publish;
 
-import com.google.common.primitives.Ints;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
@@ -69,7 +69,8 @@ public final class HeartbeatSender {
     }
 
     /// Sends a heartbeat, unless the previous one is unanswered.
-    public void sendHeartbeat(long appliedIndex, DurableState durable, StorageStatistics statistics, Duration pushDelay) {
+    public void sendHeartbeat(
+            long appliedIndex, DurableState durable, StorageStatistics statistics, Duration pushDelay) {
         if (sending) {
             return;
         }
@@ -93,7 +94,7 @@ public final class HeartbeatSender {
                 statistics.refusesCopies(),
                 (int) TimeUnit.MICROSECONDS.convert(
                         context.environment().workers().getTaskDelay()),
- Ints.saturatedCast(TimeUnit.MICROSECONDS.convert(pushDelay)));
+                Ints.saturatedCast(TimeUnit.MICROSECONDS.convert(pushDelay)));
         Futures.addCallback(
                 context.coordinator().call(heartbeat, HEARTBEAT_TIMEOUT),
                 context.environment().scheduler(),

@@ -1,18 +1,18 @@
 package io.cinder.tests.push;
 
-import io.cinder.tests.push.Batches;
-import io.cinder.tools.support.Waits;
-import io.cinder.tools.support.RawRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cinder.tests.harness.TestCluster;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
+import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.Waits;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class SlowReceiverTest {
     private static final int ROW_COUNT = 20_000;
@@ -30,14 +30,17 @@ class SlowReceiverTest {
             Supplier<RawRequest> createPush =
                     () -> Batches.createPush(database, "notes", "push-" + pushCount.incrementAndGet(), BODY);
             String entry = cluster.getNodes().getFirst().getHttpUrl().getAuthority() + "=1,";
-            BooleanSupplier isAvoided = () ->
-                    (cluster.sendRequest(1, RawRequest.ofSql(database, "SELECT 1")).slowNodes() + ",").contains(entry);
+            BooleanSupplier isAvoided =
+                    () -> (cluster.sendRequest(1, RawRequest.ofSql(database, "SELECT 1"))
+                                            .slowNodes() + ",")
+                            .contains(entry);
 
             // The other nodes learn of it with a later heartbeat.
             Waits.waitUntil("the node with slow uploads is named", TestCluster.TIMEOUT, () -> {
                 Stream.generate(createPush)
                         .limit(SLOW_PUSH_COUNT)
-                        .map(push -> CompletableFuture.runAsync(() -> sendSlowly(cluster, push), Thread::startVirtualThread))
+                        .map(push ->
+                                CompletableFuture.runAsync(() -> sendSlowly(cluster, push), Thread::startVirtualThread))
                         .toList()
                         .forEach(CompletableFuture::join);
                 return isAvoided.getAsBoolean();
