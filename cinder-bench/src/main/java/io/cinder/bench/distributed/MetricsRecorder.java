@@ -63,6 +63,7 @@ final class MetricsRecorder implements AutoCloseable {
 
     private static boolean isRecorded(String series) {
         return series.startsWith("process_")
+                || series.startsWith("cinder_push_final_")
                 || series.startsWith("cinder_view_")
                 || series.startsWith("cinder_query_narrow_")
                 || (series.startsWith("cinder_") && !series.contains("_bucket{") && !series.contains("partition="));

@@ -115,6 +115,11 @@ public final class InputQueue {
         return addedBytes > 0 && scheduler.getNanoTime() - lastAddNanos < interval.toNanos();
     }
 
+    /// Returns when the latest bytes arrived, or nothing before the first.
+    public synchronized OptionalLong findLastByteNanos() {
+        return addedBytes > 0 ? OptionalLong.of(lastAddNanos) : OptionalLong.empty();
+    }
+
     /// Returns how long the pipeline has waited for the producer so far.
     public synchronized long getWaitNanos() {
         return completedWaitNanos + (onAvailable == null ? 0 : scheduler.getNanoTime() - requestNanos);

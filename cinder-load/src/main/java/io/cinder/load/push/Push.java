@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -60,6 +61,7 @@ abstract sealed class Push permits OnePhasePush, SessionPush, TwoPhasePush {
     private Cancellable timeoutTimer = () -> {};
     private @Nullable LoadTransaction transaction;
     private long inputBytes;
+    private OptionalLong lastWriteNanos = OptionalLong.empty();
 
     Push(Loader loader, PushRequest request, InputQueue body) {
         this.loader = loader;
@@ -158,6 +160,7 @@ abstract sealed class Push permits OnePhasePush, SessionPush, TwoPhasePush {
     final CompletableFuture<?> writeSegments(List<EncodedSegment> segments, boolean isLast) {
         LoadTransaction adopted = requireNonNull(transaction);
         List<TableSegments> batches = TableSegments.groupByTable(listTables(adopted), segments);
+        lastWriteNanos = OptionalLong.of(scheduler.getNanoTime());
         return isLast ? adopted.prepareTables(batches) : adopted.writeTables(batches);
     }
 
@@ -168,6 +171,19 @@ abstract sealed class Push permits OnePhasePush, SessionPush, TwoPhasePush {
 
     final LoadCounters getCounters() {
         return counters.getCounters(inputBytes);
+    }
+
+    /// Divides the time since the last byte of a push that has just loaded its rows.
+    final void recordFinalSteps(PushMetrics metrics) {
+        OptionalLong lastByteNanos = body.findLastByteNanos();
+        if (lastByteNanos.isPresent() && lastWriteNanos.isPresent()) {
+            Duration commitTime = getPhaseTime(Phase.COMMIT);
+            metrics.recordFinalSteps(
+                    Duration.ofNanos(lastWriteNanos.getAsLong() - lastByteNanos.getAsLong()),
+                    Duration.ofNanos(phaseStartNanos - lastWriteNanos.getAsLong())
+                            .minus(commitTime),
+                    commitTime);
+        }
     }
 
     final void addEndListener(Runnable listener) {

@@ -21,6 +21,7 @@ final class PushMetrics {
     private final Counter workerSeconds;
     private final Counter wastedWorkerSeconds;
     private final Histogram duration;
+    private final Histogram finalStepTimes;
 
     PushMetrics(PrometheusRegistry registry) {
         runningPushes = Gauge.builder()
@@ -55,6 +56,14 @@ final class PushMetrics {
                 .help("Time from the request to the visibility of committed pushes")
                 .classicOnly()
                 .classicExponentialUpperBounds(0.001, 2, 17)
+                .withoutExemplars()
+                .register(registry);
+        finalStepTimes = Histogram.builder()
+                .name("cinder_push_final_step_seconds")
+                .help("Time after a committed push's last byte has arrived, by step: encode, replicate, commit or all")
+                .labelNames("step")
+                .classicOnly()
+                .classicExponentialUpperBounds(0.002, 2, 12)
                 .withoutExemplars()
                 .register(registry);
     }
@@ -92,6 +101,17 @@ final class PushMetrics {
             case PushOutcome.Failed(CinderException error) ->
                 pushes.labelValues(error.getCode().name()).inc();
         }
+    }
+
+    void recordFinalSteps(Duration encodeTime, Duration replicateTime, Duration commitTime) {
+        recordFinalStep("encode", encodeTime);
+        recordFinalStep("replicate", replicateTime);
+        recordFinalStep("commit", commitTime);
+        recordFinalStep("all", encodeTime.plus(replicateTime).plus(commitTime));
+    }
+
+    private void recordFinalStep(String step, Duration time) {
+        finalStepTimes.labelValues(step).observe(Unit.nanosToSeconds(time.toNanos()));
     }
 
     void recordCommit(LoadCounters counters) {

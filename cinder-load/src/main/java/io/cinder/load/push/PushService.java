@@ -177,6 +177,9 @@ public final class PushService {
         metrics.recordStart();
         return push.start().thenApply(report -> {
             metrics.recordReport(report, push.pipeline.getWorkerTime());
+            if (report.outcome() instanceof PushOutcome.Loaded) {
+                push.recordFinalSteps(metrics);
+            }
             // The input of a statement comes from its query, not from the link.
             if (request.source() == LoadSource.PUSH) {
                 uploads.recordUpload(
