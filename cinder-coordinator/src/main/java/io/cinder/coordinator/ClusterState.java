@@ -4,6 +4,7 @@ import io.cinder.coordinator.backup.BackupCommands;
 import io.cinder.coordinator.backup.BackupJobs;
 import io.cinder.coordinator.backup.RestoreCommands;
 import io.cinder.coordinator.balance.MembershipCommands;
+import io.cinder.coordinator.balance.PlacementTasks;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.ClusterSnapshotReader;
 import io.cinder.coordinator.catalog.RecycleBin;
@@ -11,41 +12,55 @@ import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletVersions;
 import io.cinder.coordinator.correction.EarlierSnapshotReader;
 import io.cinder.coordinator.correction.KeyHistory;
+import io.cinder.coordinator.correction.NodeClockRecorder;
 import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.correction.VersionHistory;
 import io.cinder.coordinator.ddl.AuditLog;
 import io.cinder.coordinator.ddl.CatalogCommands;
+import io.cinder.coordinator.ddl.ExpiryClock;
+import io.cinder.coordinator.ddl.PartitionExpirer;
 import io.cinder.coordinator.ddl.PurgeCommands;
 import io.cinder.coordinator.ddl.RecycleBinCommands;
+import io.cinder.coordinator.ddl.RecycleBinExpirer;
 import io.cinder.coordinator.ddl.RemovalCommands;
 import io.cinder.coordinator.ddl.SchemaChanges;
 import io.cinder.coordinator.ddl.ViewCommands;
 import io.cinder.coordinator.fileload.FileLoadCommands;
 import io.cinder.coordinator.fileload.FileLoadJobs;
+import io.cinder.coordinator.fileload.FileLoadScheduler;
 import io.cinder.coordinator.label.LabelSweeper;
 import io.cinder.coordinator.label.LabelTable;
 import io.cinder.coordinator.label.TableSuccessions;
 import io.cinder.coordinator.machine.CommandProcessor;
+import io.cinder.coordinator.machine.CoordinatorConfig;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.publish.AssignmentReader;
 import io.cinder.coordinator.publish.BindingRecords;
 import io.cinder.coordinator.publish.PublishFeed;
+import io.cinder.coordinator.publish.StatusReporter;
 import io.cinder.coordinator.replication.PartitionAllocator;
 import io.cinder.coordinator.replication.ReplicaMoves;
 import io.cinder.coordinator.replication.TabletRemover;
 import io.cinder.coordinator.rewrite.RewriteCommands;
+import io.cinder.coordinator.rewrite.RewritePlanner;
 import io.cinder.coordinator.routine.RoutineLoadJobs;
+import io.cinder.coordinator.routine.TaskAssigner;
 import io.cinder.coordinator.split.SplitCommands;
+import io.cinder.coordinator.split.SplitPlanner;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.coordinator.tiering.TieringCommands;
 import io.cinder.coordinator.transaction.DeferredBeginCommands;
 import io.cinder.coordinator.transaction.KeyConflicts;
 import io.cinder.coordinator.transaction.LayoutCondition;
+import io.cinder.coordinator.transaction.OpenTransactionReporter;
 import io.cinder.coordinator.transaction.OpenTransactions;
 import io.cinder.coordinator.transaction.Overwrites;
+import io.cinder.coordinator.transaction.PreparedPartRepairer;
+import io.cinder.coordinator.transaction.PushRequestService;
 import io.cinder.coordinator.transaction.QuorumCheck;
 import io.cinder.coordinator.transaction.TableNameCondition;
 import io.cinder.coordinator.transaction.TransactionCommands;
@@ -58,6 +73,8 @@ import io.cinder.coordinator.transaction.TwoPhaseCommands;
 import io.cinder.coordinator.transaction.TwoPhaseConflicts;
 import io.cinder.coordinator.transaction.UnusedPartitionRemover;
 import io.cinder.coordinator.upgrade.FeatureLevelCommands;
+import io.cinder.coordinator.upgrade.UpgradeFinalizer;
+import io.cinder.coordinator.usage.UsageServices;
 import io.cinder.coordinator.user.JobAuthorizer;
 import io.cinder.coordinator.user.UserRegistry;
 import io.cinder.coordinator.view.MaterializedViewCommands;
@@ -70,32 +87,15 @@ import io.cinder.protocol.transaction.CommitTransaction;
 
 /// One generation of the replicated state in memory: every component, loaded from the store and wired together.
 ///
-/// A new component is added here. It opens its records, and registers its commands, reads, leader tasks and commit
-/// conditions. It needs a component of this record only if other code uses it.
+/// A new feature adds a line to [#loadState]. It opens its records, and registers its commands, reads, gauges and
+/// leader tasks with the [HandlerRegistry].
 record ClusterState(
         CommandProcessor processor,
         NodeRegistry nodes,
         CatalogState catalog,
         TabletDirectory tablets,
-        RecycleBin recycleBin,
-        RecycleBinCommands recycleBinCommands,
         PublishFeed feed,
-        BindingRecords bindingRecords,
-        LabelTable labels,
         OpenTransactions transactions,
-        TransactionCommands transactionCommands,
-        TransactionHistory history,
-        RoutineLoadJobs routineLoads,
-        TransactionReaper reaper,
-        TwoPhaseConflicts conflicts,
-
-        FileLoadJobs fileLoads,
-        BackupCommands backups,
-        VersionHistory versionHistory,
-        RowRemovals removals,
-        RewriteCommands rewrites,
-        SplitCommands splits,
-        TieringCommands tiering,
         ViewGenerations viewGenerations) {
 
     static ClusterState loadState(KeyValueStore keyValueStore, CoordinatorConfig config) {
@@ -141,8 +141,7 @@ record ClusterState(
         handlers.addCommand(CommitTransaction.class, committer::commitTransaction);
 
         TableSuccessions successions = labels.getBackups().getSuccessions();
-        var recycleBinCommands = new RecycleBinCommands(store, catalog, recycleBin, removals, conflicts, successions);
-        recycleBinCommands.registerHandlers(handlers);
+        new RecycleBinCommands(store, catalog, recycleBin, removals, conflicts, successions).registerHandlers(handlers);
         new AuditLog(store, nodes).registerHandlers(handlers);
         new CatalogCommands(catalog, tablets, recycleBin, allocator, conflicts, successions).registerHandlers(handlers);
         new ViewCommands(catalog).registerHandlers(handlers);
@@ -174,17 +173,17 @@ record ClusterState(
         var routineLoads = new RoutineLoadJobs(store, catalog);
         routineLoads.registerHandlers(handlers, transactions, committer, deferredBegins, authorizer);
         var backupJobs = new BackupJobs(store, handlers, catalog, tablets, authorizer);
-        var backups = new BackupCommands(
-                store,
-                catalog,
-                tablets,
-                processor.getLeaderHistory(),
-                labels.getBackups(),
-                history,
-                removals,
-                routineLoads,
-                backupJobs);
-        backups.registerHandlers(handlers);
+        new BackupCommands(
+                        store,
+                        catalog,
+                        tablets,
+                        processor.getLeaderHistory(),
+                        labels.getBackups(),
+                        history,
+                        removals,
+                        routineLoads,
+                        backupJobs)
+                .registerHandlers(handlers);
         new RestoreCommands(store, catalog, tablets, allocator, labels.getBackups(), routineLoads, backupJobs)
                 .registerHandlers(handlers, committer);
         var keyHistory = new KeyHistory(store, catalog, tablets, versionHistory, removals);
@@ -194,7 +193,7 @@ record ClusterState(
         rewrites.registerHandlers(handlers);
         var splits = new SplitCommands(store, nodes, tablets, allocator, transactions, fileLoads, feed);
         splits.registerHandlers(handlers, committer);
-        var tiering = new TieringCommands(store, handlers, catalog, tablets, nodes, removals, feed);
+        new TieringCommands(store, handlers, catalog, tablets, nodes, removals, feed).registerTasks(handlers);
         new RemovalCommands(store, catalog, labels, transactions, history, recycleBin, removals, keyHistory)
                 .registerHandlers(handlers, committer);
         new PurgeCommands(
@@ -219,6 +218,30 @@ record ClusterState(
                 .registerHandlers(handlers);
         new TransactionReader(tablets, labels, transactions, history).registerHandlers(handlers);
 
+        PushRequestService.registerServices(handlers, store, labels, transactions, transactionCommands);
+        PreparedPartRepairer.registerTask(handlers, nodes, tablets, transactions);
+        StatusReporter.registerService(handlers, nodes, catalog, tablets, feed);
+        new UsageServices(store, catalog, tablets, removals).registerHandlers(handlers);
+        new PlacementTasks(nodes, catalog, tablets, transactions, feed).registerHandlers(handlers);
+        FileLoadScheduler.registerService(handlers, nodes, catalog, fileLoads);
+        TaskAssigner.registerService(handlers, routineLoads, nodes);
+        RecycleBinExpirer.registerTask(handlers, recycleBin, nodes, tablets);
+        SplitPlanner.registerTask(handlers, splits, versionHistory);
+        RewritePlanner.registerTasks(handlers, rewrites, catalog, nodes);
+        UpgradeFinalizer.registerHandlers(handlers, store, nodes);
+
+        handlers.addLeaderTask(_ -> reaper);
+        handlers.addLeaderTask(term -> new OpenTransactionReporter(term.rpc(), nodes, transactions));
+        handlers.addLeaderTask(term -> new PartitionExpirer(
+                new ExpiryClock(
+                        term.environment().wallClock(), nodes, term.getService(HeartbeatTracker.class), versionHistory),
+                catalog,
+                labels.getBackups(),
+                fileLoads::isLoadingTable,
+                transactions,
+                conflicts));
+        handlers.addLeaderTask(term -> new NodeClockRecorder(
+                term.environment().wallClock(), store, nodes, term.getService(HeartbeatTracker.class), versionHistory));
         handlers.addLeaderTask(_ -> unusedPartitionRemover);
         handlers.addLeaderTask(
                 term -> new ViewRepairPlanner(term, store, nodes, catalog, tablets, removals, viewPartitions));
@@ -230,29 +253,6 @@ record ClusterState(
                 versionHistory.planExpiry(nowMillis - config.snapshotRetention().toMillis())));
         handlers.addLeaderTask(_ -> LeaderTask.ofPages(nowMillis ->
                 history.planExpiry(nowMillis - config.historyRetention().toMillis())));
-        return new ClusterState(
-                processor,
-                nodes,
-                catalog,
-                tablets,
-                recycleBin,
-                recycleBinCommands,
-                feed,
-                bindingRecords,
-                labels,
-                transactions,
-                transactionCommands,
-                history,
-                routineLoads,
-                reaper,
-                conflicts,
-                fileLoads,
-                backups,
-                versionHistory,
-                removals,
-                rewrites,
-                splits,
-                tiering,
-                viewGenerations);
+        return new ClusterState(processor, nodes, catalog, tablets, feed, transactions, viewGenerations);
     }
 }

@@ -5,34 +5,27 @@ import static java.util.Objects.requireNonNull;
 
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.consensus.StateMachine;
+import io.cinder.coordinator.machine.CoordinatorConfig;
 import io.cinder.coordinator.machine.ProbeService;
 import io.cinder.coordinator.machine.RequestService;
 import io.cinder.coordinator.node.IsolationMonitor;
 import io.cinder.coordinator.node.LeaderRelay;
 import io.cinder.coordinator.publish.PollService;
+import io.cinder.coordinator.publish.StatusReporter;
 import io.cinder.coordinator.store.KeyValueStore;
+import io.cinder.coordinator.transaction.PushRequestService;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
-import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.coordinator.ProbeLeader;
-import io.cinder.protocol.fileload.AssignTablets;
 import io.cinder.protocol.membership.ClusterIdentity;
-import io.cinder.protocol.membership.CountTabletsAtRisk;
 import io.cinder.protocol.membership.FeatureLevel;
-import io.cinder.protocol.membership.FinalizeUpgrade;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.membership.GetSupportedFeatureLevel;
 import io.cinder.protocol.membership.Heartbeat;
-import io.cinder.protocol.metadata.ReadTableSizes;
-import io.cinder.protocol.metadata.ReadTabletSizes;
 import io.cinder.protocol.publish.PollPublishes;
-import io.cinder.protocol.routine.ListRoutineTasks;
-import io.cinder.protocol.routine.PollRoutineTasks;
 import io.cinder.protocol.rpc.Rpc;
-import io.cinder.protocol.transaction.PushBatch;
-import io.cinder.protocol.transaction.ReserveTransaction;
 import io.cinder.protocol.view.ReadViewCommits;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
@@ -40,7 +33,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,7 +80,11 @@ public final class Coordinator {
                 environment.scheduler(),
                 () -> Optional.ofNullable(state).map(ClusterState::feed),
                 config.assignmentPageSize(),
-                () -> leaderTerm != null && leaderTerm.getPushes().isBusy());
+                () -> leaderTerm != null
+                        && leaderTerm
+                                .getContext()
+                                .getService(PushRequestService.class)
+                                .isBusy());
         this.probes = new ProbeService(environment.scheduler());
     }
 
@@ -99,13 +95,13 @@ public final class Coordinator {
     /// Starts to answer requests.
     public void start(ReplicatedLog replicatedLog) {
         log = replicatedLog;
-        new RequestService(
-                        environment,
-                        rpc,
-                        replicatedLog,
-                        () -> getState().processor(),
-                        () -> getLeaderTerm().getBatcher())
-                .start();
+        var requests = new RequestService(
+                environment,
+                rpc,
+                replicatedLog,
+                () -> getState().processor(),
+                () -> getLeaderTerm().getContext());
+        requests.start();
         rpc.registerHandler(ProbeLeader.class, request -> {
             checkCluster(request.clusterId());
             return probes.answerProbe(replicatedLog);
@@ -122,19 +118,6 @@ public final class Coordinator {
             return CompletableFuture.completedFuture(state.viewGenerations().readCommits(request));
         });
         rpc.registerHandler(
-                ReserveTransaction.class, request -> getLeaderTerm().getPushes().answerReservation(request));
-        rpc.registerHandler(
-                PushBatch.class, batch -> getLeaderTerm().getPushes().answerBatch(batch));
-        rpc.registerHandler(
-                AssignTablets.class,
-                request -> getLeaderTerm().getFileLoadScheduler().assignTablets(request));
-        rpc.registerHandler(
-                PollRoutineTasks.class,
-                request -> CompletableFuture.completedFuture(getLeaderTerm().pollRoutineTasks(request)));
-        rpc.registerHandler(
-                ListRoutineTasks.class,
-                request -> CompletableFuture.completedFuture(getLeaderTerm().listRoutineTasks(request)));
-        rpc.registerHandler(
                 Heartbeat.class,
                 heartbeat -> CompletableFuture.completedFuture(getLeaderTerm().recordHeartbeat(heartbeat, null)));
         rpc.registerHandler(
@@ -142,11 +125,8 @@ public final class Coordinator {
                 relayed -> CompletableFuture.completedFuture(
                         getLeaderTerm().recordHeartbeat(relayed.heartbeat(), relayed.relay())));
         rpc.registerRelay(new LeaderRelay(environment.scheduler(), rpc, replicatedLog)::relayRequest);
-        registerLeaderRead(GetClusterStatus.class, (term, _) -> describeCluster(term));
-        registerLeaderRead(CountTabletsAtRisk.class, (term, request) -> term.countTabletsAtRisk(request.nodeNames()));
-        registerLeaderRead(ReadTableSizes.class, (term, _) -> term.readTableSizes());
-        registerLeaderRead(ReadTabletSizes.class, LeaderTerm::readTabletSizes);
-        rpc.registerHandler(FinalizeUpgrade.class, request -> getLeaderTerm().finalizeUpgrade(request.featureLevel()));
+        requests.serveLeaderRead(
+                GetClusterStatus.class, (term, _) -> describeCluster(term.getService(StatusReporter.class)));
         GetSupportedFeatureLevel.registerHandler(rpc);
         scheduleLevelWarning();
         updateMetrics();
@@ -155,27 +135,17 @@ public final class Coordinator {
     private ClusterState loadState() {
         ClusterState loaded = ClusterState.loadState(store, config);
         loaded.transactions().addCloseListener(metrics::countClosedTransaction);
+        metrics.registerFeatureGauges(loaded.processor().getHandlers().getGauges());
         return loaded;
     }
 
-    private <R, Q extends LeaderRequest<R>> void registerLeaderRead(
-            Class<Q> type, BiFunction<LeaderTerm, Q, CompletableFuture<R>> reader) {
-        rpc.registerHandler(
-                type,
-                request -> requireNonNull(log).confirmLeadership().thenCompose(_ -> {
-                    LeaderTerm term = getLeaderTerm();
-                    return reader.apply(term, request).whenComplete((_, _) -> term.checkRunning());
-                }));
-    }
-
-    private CompletableFuture<GetClusterStatus.Response> describeCluster(LeaderTerm term) {
-        return term.getStatusReporter()
-                .createReport()
+    private CompletableFuture<GetClusterStatus.Response> describeCluster(StatusReporter reporter) {
+        return reporter.createReport()
                 .thenApply(report -> new GetClusterStatus.Response(
                         name,
                         report.nodes(),
                         report.availability(),
-                        metrics.readCommitTotals(term.getStartLogTimeMillis())));
+                        metrics.readCommitTotals(reporter.getStartLogTimeMillis())));
     }
 
     /// Keeps the log indexes of this cluster from a node of another one.
@@ -223,7 +193,7 @@ public final class Coordinator {
     private void updateMetrics() {
         CompletableFuture<List<GetClusterStatus.NodeStatus>> statuses = leaderTerm == null
                 ? CompletableFuture.completedFuture(List.of())
-                : leaderTerm.getStatusReporter().describeNodes();
+                : leaderTerm.getContext().getService(StatusReporter.class).describeNodes();
         Futures.addCallback(
                 statuses,
                 environment.scheduler(),
@@ -284,7 +254,7 @@ public final class Coordinator {
         @Override
         public void onLeadershipChange(boolean leader) {
             if (leaderTerm != null) {
-                leaderTerm.stopTasks();
+                leaderTerm.getContext().endTerm();
                 leaderTerm = null;
             }
             if (leader) {

@@ -1,5 +1,8 @@
 package io.cinder.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
+import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.transaction.OpenTransaction;
 import io.cinder.protocol.membership.GetClusterStatus;
 import io.cinder.protocol.transaction.LoadCounters;
@@ -9,7 +12,9 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /// The metrics of the replicated state. The event loop updates them, so a scrape never reads the state itself.
@@ -18,6 +23,7 @@ final class CoordinatorMetrics {
 
     private final PrometheusRegistry registry;
     private final List<StateGauge> stateGauges = new ArrayList<>();
+    private final Map<String, Gauge> featureGauges = new HashMap<>();
     private final CounterDataPoint committedTransactions;
     private final CounterDataPoint abortedTransactions;
     private final Gauge laggingReplicas;
@@ -46,26 +52,6 @@ final class CoordinatorMetrics {
                         .mapToLong(transaction -> transaction.beginEpochMillis() / 1000)
                         .findFirst()
                         .orElse(0));
-        addStateGauge(
-                "binding_records",
-                "Commits that a majority of replicas has not yet bound durably",
-                state -> state.bindingRecords().getRetainedCount());
-        addStateGauge(
-                "recycle_bin_entries",
-                "Entries of the recycle bin",
-                state -> state.recycleBin().getEntries().size());
-        addStateGauge(
-                "early_expiry_time_seconds",
-                "The Unix time at which the recycle bin last lost an entry before its retention ended, or 0",
-                state -> state.recycleBinCommands().getEarlyExpiryEpochMillis() / 1000);
-        addStateGauge(
-                "remote_bytes",
-                "Size of the files in object stores",
-                state -> state.tiering().getFiles().getSizeBytes());
-        addStateGauge(
-                "unused_remote_files",
-                "Files in object stores that are being written or await their deletion",
-                state -> state.tiering().getFiles().countUnusedFiles());
         addStateGauge("replicas", "Assigned replicas", state -> state.tablets().getReplicaCount());
         addStateGauge(
                 "running_splits",
@@ -85,6 +71,11 @@ final class CoordinatorMetrics {
                 state -> state.nodes().getNodes().stream()
                         .filter(node -> !node.isAlive())
                         .count());
+    }
+
+    /// Every generation of the state has the same gauges.
+    void registerFeatureGauges(List<HandlerRegistry.StateGauge> gauges) {
+        gauges.forEach(gauge -> featureGauges.computeIfAbsent(gauge.name(), name -> registerGauge(name, gauge.help())));
     }
 
     void countClosedTransaction(TransactionRecord record) {
@@ -107,6 +98,8 @@ final class CoordinatorMetrics {
     void updateGauges(ClusterState state, List<GetClusterStatus.NodeStatus> nodes) {
         stateGauges.forEach(stateGauge ->
                 stateGauge.gauge().set((double) stateGauge.reader().applyAsLong(state)));
+        state.processor().getHandlers().getGauges().forEach(gauge ->
+            requireNonNull(featureGauges.get(gauge.name())).set((double) gauge.reader().getAsLong()));
         laggingReplicas.set(nodes.stream()
                 .mapToInt(GetClusterStatus.NodeStatus::laggingReplicaCount)
                 .sum());

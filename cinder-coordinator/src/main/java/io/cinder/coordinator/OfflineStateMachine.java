@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.cinder.coordinator.consensus.StateMachine;
 import io.cinder.coordinator.machine.CommandProcessor;
+import io.cinder.coordinator.machine.CoordinatorConfig;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.ClusterIdentity;

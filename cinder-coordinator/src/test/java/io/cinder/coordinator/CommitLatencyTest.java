@@ -6,6 +6,7 @@ import com.google.common.math.Quantiles;
 import io.cinder.coordinator.consensus.ConsensusConfig;
 import io.cinder.coordinator.consensus.GroupSettings;
 import io.cinder.coordinator.consensus.RaftReplicatedLog;
+import io.cinder.coordinator.machine.CoordinatorConfig;
 import io.cinder.coordinator.store.InMemoryStore;
 import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;

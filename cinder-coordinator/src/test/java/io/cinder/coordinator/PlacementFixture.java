@@ -1,5 +1,6 @@
 package io.cinder.coordinator;
 
+import io.cinder.coordinator.machine.CoordinatorConfig;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.membership.FeatureLevel;

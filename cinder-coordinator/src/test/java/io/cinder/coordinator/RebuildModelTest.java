@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import io.cinder.coordinator.machine.CoordinatorConfig;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.Heartbeat;

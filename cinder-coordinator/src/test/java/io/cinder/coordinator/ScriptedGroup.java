@@ -2,6 +2,7 @@ package io.cinder.coordinator;
 
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.consensus.StateMachine;
+import io.cinder.coordinator.machine.CoordinatorConfig;
 import io.cinder.coordinator.machine.FirstEntries;
 import io.cinder.coordinator.store.InMemoryStore;
 import io.cinder.coordinator.store.KeyValueStore;

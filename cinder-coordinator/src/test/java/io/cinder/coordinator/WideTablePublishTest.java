@@ -2,6 +2,7 @@ package io.cinder.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.coordinator.machine.CoordinatorConfig;
 import io.cinder.core.codec.RecordCodec;
 import io.cinder.core.id.TransactionId;
 import io.cinder.protocol.metadata.TableDescriptor;

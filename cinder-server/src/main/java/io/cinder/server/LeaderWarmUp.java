@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.cinder.coordinator.Coordinator;
-import io.cinder.coordinator.CoordinatorConfig;
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.consensus.StateMachine;
+import io.cinder.coordinator.machine.CoordinatorConfig;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.id.Fingerprint;
 import io.cinder.core.id.Label;

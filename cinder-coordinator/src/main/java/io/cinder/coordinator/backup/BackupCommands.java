@@ -73,10 +73,11 @@ public record BackupCommands(
         handlers.addInternalCommand(
                 FinishBackup.class,
                 command -> jobs.endJob(jobs.getJob(command.jobId()), BackupJobStatus.State.FINISHED, ""));
+        handlers.addTermStartAction(term -> registerDrivers(term.getService(FileLoadScheduler.class)));
     }
 
     /// Lets a new leader drive the backups and the restores.
-    public void registerDrivers(FileLoadScheduler scheduler) {
+    private void registerDrivers(FileLoadScheduler scheduler) {
         scheduler.addJobKind(
                 jobs::getRunningJobs,
                 (context, job) ->

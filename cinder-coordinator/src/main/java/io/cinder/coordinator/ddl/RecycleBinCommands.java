@@ -61,11 +61,14 @@ public final class RecycleBinCommands {
         handlers.addRead(ListRecycleBin.class, this::listEntries);
         handlers.addDdlCommand(RecoverEntry.class, this::recoverEntry);
         handlers.addInternalCommand(ExpireEntries.class, this::expireEntries);
-    }
-
-    /// Returns when an entry last expired early, or 0.
-    public long getEarlyExpiryEpochMillis() {
-        return earlyExpiryEpochMillis.getValue();
+        handlers.addGauge(
+                "recycle_bin_entries",
+                "Entries of the recycle bin",
+                () -> recycleBin.getEntries().size());
+        handlers.addGauge(
+                "early_expiry_time_seconds",
+                "The Unix time at which the recycle bin last lost an entry before its retention ended, or 0",
+                () -> earlyExpiryEpochMillis.getValue() / 1000);
     }
 
     private void expireEntries(ExpireEntries command) {

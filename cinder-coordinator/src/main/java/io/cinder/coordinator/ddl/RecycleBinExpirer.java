@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.RecycleBin;
 import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRecord;
@@ -71,6 +72,18 @@ public final class RecycleBinExpirer implements LeaderTask {
         this.usage = usage;
         this.removals = removals;
         this.retention = retention;
+    }
+
+    public static void registerTask(
+            HandlerRegistry handlers, RecycleBin recycleBin, NodeRegistry nodes, TabletDirectory tablets) {
+        handlers.addLeaderTask(term -> new RecycleBinExpirer(
+                recycleBin,
+                nodes,
+                tablets,
+                term.getService(HeartbeatTracker.class),
+                term.getService(UsageTracker.class),
+                term.getService(RemovalTracker.class),
+                term.config().snapshotRetention()));
     }
 
     @Override

@@ -2,7 +2,9 @@ package io.cinder.coordinator.fileload;
 
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.CommandBatcher;
+import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.LeaderTask;
+import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TransactionId;
@@ -67,6 +69,26 @@ public final class FileLoadScheduler implements LeaderTask {
         this.jobs = jobs;
         inheritedJobIds = jobs.getRunningJobs().stream().map(FileLoadJob::getId).collect(Collectors.toSet());
         addJobKind(jobs::getRunningJobs, (_, job) -> createDriver(job));
+    }
+
+    public static void registerService(
+            HandlerRegistry handlers, NodeRegistry nodes, CatalogState catalog, FileLoadJobs jobs) {
+        handlers.addLeaderService(
+                FileLoadScheduler.class,
+                term -> new FileLoadScheduler(
+                        term.environment(),
+                        term.rpc(),
+                        term.batcher(),
+                        nodes,
+                        term.getService(HeartbeatTracker.class)::getPendingLossCount,
+                        catalog,
+                        jobs));
+        handlers.addTermStartAction(term -> term.addEndAction(term.getService(FileLoadScheduler.class)::stop));
+        handlers.addLeaderTask(term -> term.getService(FileLoadScheduler.class));
+        handlers.addLeaderTask(_ -> jobs.getSplitStore());
+        handlers.addLeaderRequest(
+                AssignTablets.class,
+                (term, request) -> term.getService(FileLoadScheduler.class).assignTablets(request));
     }
 
     public CompletableFuture<AssignTablets.Response> assignTablets(AssignTablets request) {

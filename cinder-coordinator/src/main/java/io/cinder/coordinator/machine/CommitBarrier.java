@@ -1,6 +1,5 @@
 package io.cinder.coordinator.machine;
 
-import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.correction.AppendBarrier;
 import org.jspecify.annotations.Nullable;
@@ -12,22 +11,20 @@ public final class CommitBarrier {
     private record Barrier(long appliedIndex, long barrierIndex) {}
 
     private final LeaderContext term;
-    private final ReplicatedLog log;
     private final StateStore store;
     private @Nullable Barrier barrier;
     private boolean isAppendingBarrier;
     private long knownIndex;
 
-    public CommitBarrier(LeaderContext term, ReplicatedLog log, StateStore store) {
+    public CommitBarrier(LeaderContext term, StateStore store) {
         this.term = term;
-        this.log = log;
         this.store = store;
     }
 
     /// Returns whether all members know the applied entry at `logIndex` to be committed. If not, it appends an entry
     /// that tells them.
     public boolean confirmIndex(long logIndex) {
-        if (barrier != null && log.getIndexOnAllMembers() >= barrier.barrierIndex()) {
+        if (barrier != null && term.log().getIndexOnAllMembers() >= barrier.barrierIndex()) {
             knownIndex = barrier.appliedIndex();
             barrier = null;
         }

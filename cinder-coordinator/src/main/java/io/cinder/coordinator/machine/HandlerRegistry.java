@@ -4,25 +4,38 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.coordinator.LeaderRequest;
 import io.cinder.protocol.coordinator.LinearizableRead;
 import io.cinder.protocol.ddl.DdlCommand;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.rpc.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
-/// The commands, reads and leader tasks of the replicated state. Each component registers its own.
+/// The commands, reads and gauges of the replicated state, and the tasks, services and request handlers of its leader.
+/// Each component registers its own.
 public final class HandlerRegistry {
+    /// @param name the metric's name after `cinder_coordinator_`
+    public record StateGauge(String name, String help, LongSupplier reader) {}
+
     private final Map<Class<?>, Function<Object, ?>> handlers = new HashMap<>();
     private final Map<Class<?>, Consumer<Command<?>>> preconditions = new HashMap<>();
     private final Map<Class<?>, Consumer<Command<?>>> prefetchers = new HashMap<>();
     private final List<Class<? extends Command<?>>> commandTypes = new ArrayList<>();
     private final List<Consumer<RequestService>> endpoints = new ArrayList<>();
+    private final List<StateGauge> gauges = new ArrayList<>();
 
+    private final Map<Class<?>, BiFunction<LeaderContext, Object, ?>> leaderHandlers = new HashMap<>();
+    private final Map<Class<?>, Function<LeaderContext, ?>> serviceFactories = new LinkedHashMap<>();
+    private final List<Consumer<LeaderContext>> termStartActions = new ArrayList<>();
     private final List<Function<LeaderContext, LeaderTask>> taskFactories = new ArrayList<>();
 
     HandlerRegistry() {}
@@ -78,8 +91,58 @@ public final class HandlerRegistry {
         taskFactories.add(factory);
     }
 
-    public List<LeaderTask> createLeaderTasks(LeaderContext context) {
-        return taskFactories.stream().map(factory -> factory.apply(context)).toList();
+    /// Registers an object that each leader creates at the start of its term, for [LeaderContext#getService].
+    public <S> void addLeaderService(Class<S> type, Function<LeaderContext, S> factory) {
+        checkState(serviceFactories.put(type, factory) == null, "type=%s already has a factory", type.getName());
+    }
+
+    /// Registers an action that runs once a term has its services, and before it creates its tasks.
+    public void addTermStartAction(Consumer<LeaderContext> action) {
+        termStartActions.add(action);
+    }
+
+    /// Registers a request that the leader answers from its services, without confirming that it still leads.
+    /// Other coordinators answer `NOT_LEADER`.
+    public <R, Q extends LeaderRequest<R>> void addLeaderRequest(
+            Class<Q> type, BiFunction<LeaderContext, Q, CompletableFuture<R>> handler) {
+        addLeaderHandler(type, handler);
+        endpoints.add(service -> service.serveLeaderRequest(type));
+    }
+
+    /// Like [#addLeaderRequest], but the leader first confirms that it leads. If its term ends before the handler
+    /// completes, the request fails with `NOT_LEADER`.
+    public <R, Q extends LeaderRequest<R>> void addLeaderRead(
+            Class<Q> type, BiFunction<LeaderContext, Q, CompletableFuture<R>> handler) {
+        addLeaderHandler(type, handler);
+        endpoints.add(service -> service.serveLeaderRead(type));
+    }
+
+    /// Registers a metric of every coordinator. The event loop calls `reader` about once a second.
+    public void addGauge(String name, String help, LongSupplier reader) {
+        gauges.add(new StateGauge(name, help, reader));
+    }
+
+    public List<StateGauge> getGauges() {
+        return gauges;
+    }
+
+    /// Creates the services of a new term, and returns its tasks.
+    public List<LeaderTask> startTerm(LeaderContext term) {
+        serviceFactories.keySet().forEach(term::getService);
+        termStartActions.forEach(action -> action.accept(term));
+        return taskFactories.stream().map(factory -> factory.apply(term)).toList();
+    }
+
+    <S> S createLeaderService(Class<S> type, LeaderContext term) {
+        Function<LeaderContext, ?> factory = serviceFactories.get(type);
+        checkState(factory != null, "No component has registered a service of type=%s", type.getName());
+        return type.cast(factory.apply(term));
+    }
+
+    @SuppressWarnings("unchecked") // Registration ties each handler's result to its request's response type.
+    <R> CompletableFuture<R> handleLeaderRequest(LeaderContext term, LeaderRequest<R> request) {
+        return (CompletableFuture<R>)
+                requireNonNull(leaderHandlers.get(request.getClass())).apply(term, request);
     }
 
     @SuppressWarnings("unchecked") // Registration ties each handler's result to its request's response type.
@@ -106,6 +169,11 @@ public final class HandlerRegistry {
     private <Q, R> void addHandler(Class<Q> type, Function<Q, R> handler) {
         checkState(!handlers.containsKey(type), "type=%s already has a handler", type.getName());
         handlers.put(type, request -> handler.apply(type.cast(request)));
+    }
+
+    private <Q, R> void addLeaderHandler(Class<Q> type, BiFunction<LeaderContext, Q, R> handler) {
+        checkState(!leaderHandlers.containsKey(type), "type=%s already has a handler", type.getName());
+        leaderHandlers.put(type, (term, request) -> handler.apply(term, type.cast(request)));
     }
 
     private static <C> Function<C, Empty> returnEmpty(Consumer<C> handler) {

@@ -14,6 +14,7 @@ import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.machine.StoredMap;
+import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.placement.TabletPlacement;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.TableId;
@@ -74,10 +75,11 @@ public final class BindingRecords {
         records.forEachValue(this::loadRecord);
         versions.finishRestore();
         handlers.addInternalCommand(ReleaseBindings.class, this::releaseRecords);
-    }
-
-    public long getRetainedCount() {
-        return retainedCount;
+        handlers.addLeaderTask(term -> new BindingReleaser(this, tablets, term.getService(HeartbeatTracker.class)));
+        handlers.addGauge(
+                "binding_records",
+                "Commits that a majority of replicas has not yet bound durably",
+                () -> retainedCount);
     }
 
     /// Gives each tablet in `manifests` its next version, stores the bindings, and tells every holder.

@@ -6,6 +6,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.machine.LeaderContext;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.node.NodeReport;
@@ -42,7 +43,7 @@ public final class ReplicaCompleteness {
     private final Supplier<SetMultimap<NodeId, TabletId>> tabletsWithMissingParts;
     private final Map<NodeId, Optional<Set<TabletId>>> tabletsWithMissingVersions = new HashMap<>();
 
-    public ReplicaCompleteness(
+    private ReplicaCompleteness(
             NodeRegistry nodes,
             PublishFeed feed,
             HeartbeatTracker heartbeats,
@@ -55,6 +56,15 @@ public final class ReplicaCompleteness {
         this.logTimeMillis = logTimeMillis;
         this.tabletsWithMissingParts =
                 Suppliers.memoize(() -> preparedParts.findTabletsWithMissingParts(logTimeMillis));
+    }
+
+    /// Returns a function that assesses the replicas at the time of each call.
+    public static Supplier<ReplicaCompleteness> createFactory(
+            LeaderContext term, NodeRegistry nodes, PublishFeed feed) {
+        HeartbeatTracker heartbeats = term.getService(HeartbeatTracker.class);
+        PreparedParts preparedParts = term.getService(PreparedParts.class);
+        return () -> new ReplicaCompleteness(
+                nodes, feed, heartbeats, preparedParts, term.batcher().getLogTimeMillis());
     }
 
     public boolean isComplete(NodeId nodeId, TabletId tabletId) {

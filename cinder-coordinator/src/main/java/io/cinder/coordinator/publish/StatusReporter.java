@@ -2,6 +2,7 @@ package io.cinder.coordinator.publish;
 
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.TabletDirectory;
+import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.LeaderContext;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRegistry;
@@ -46,6 +47,27 @@ public final class StatusReporter {
         this.completenessFactory = completenessFactory;
         this.context = context;
         this.startLogTimeMillis = context.batcher().getLogTimeMillis();
+    }
+
+    public static void registerService(
+            HandlerRegistry handlers,
+            NodeRegistry nodes,
+            CatalogState catalog,
+            TabletDirectory tablets,
+            PublishFeed feed) {
+        handlers.addLeaderService(
+                StatusReporter.class,
+                term -> new StatusReporter(
+                        nodes,
+                        catalog,
+                        tablets,
+                        term.getService(HeartbeatTracker.class),
+                        ReplicaCompleteness.createFactory(term, nodes, feed),
+                        term));
+    }
+
+    public long getStartLogTimeMillis() {
+        return startLogTimeMillis;
     }
 
     public CompletableFuture<List<GetClusterStatus.NodeStatus>> describeNodes() {

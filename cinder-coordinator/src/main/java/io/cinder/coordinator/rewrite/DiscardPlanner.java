@@ -3,12 +3,10 @@ package io.cinder.coordinator.rewrite;
 import com.google.common.collect.Iterables;
 import io.cinder.coordinator.catalog.BucketSetState;
 import io.cinder.coordinator.catalog.TabletDirectory;
-import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.machine.CommitBarrier;
 import io.cinder.coordinator.machine.LeaderContext;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.protocol.coordinator.Command;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,10 +23,10 @@ public final class DiscardPlanner implements LeaderTask {
     private final long delayMillis;
 
     /// @param removalDelay at least the query timeout
-    public DiscardPlanner(LeaderContext term, ReplicatedLog log, RewriteCommands state, Duration removalDelay) {
-        this.barrier = new CommitBarrier(term, log, state.store());
+    public DiscardPlanner(LeaderContext term, RewriteCommands state) {
+        this.barrier = new CommitBarrier(term, state.store());
         this.state = state;
-        this.delayMillis = removalDelay.toMillis();
+        this.delayMillis = term.config().tabletRemovalDelay().toMillis();
     }
 
     @Override

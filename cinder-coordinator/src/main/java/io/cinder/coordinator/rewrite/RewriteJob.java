@@ -138,7 +138,7 @@ final class RewriteJob {
                     && tablet.getDiscardedVersion() == tablet.getRewrittenVersion()) {
                 long sizeBytes = context.usage().getUsage(tablet).sizeBytes();
                 int rangeCount = rangeCounts[tablet.getIndex()];
-                long waitMillis = context.rewriteDelay().toMillis() << Math.min(rangeCount, Short.SIZE);
+                long waitMillis = context.term().config().rewriteDelay().toMillis() << Math.min(rangeCount, Short.SIZE);
                 if (rangeCount == 0
                         || logTimeMillis - lastMillis[tablet.getIndex()] >= waitMillis
                         || sizeBytes / bucketCount >= getMinBucketBytes() / MIN_BUCKET_SIZE_DIVISOR) {
@@ -158,11 +158,12 @@ final class RewriteJob {
     }
 
     private long getMinBucketBytes() {
-        return Math.max(1, context.targetTabletBytes() / MIN_BUCKET_SIZE_DIVISOR);
+        return Math.max(1, context.term().config().targetTabletBytes() / MIN_BUCKET_SIZE_DIVISOR);
     }
 
     private boolean isFull(BucketSetState set) {
-        return getMaxTabletBytes(set) >= context.targetTabletBytes() || set.getVersion() >= MAX_SET_VERSION;
+        return getMaxTabletBytes(set) >= context.term().config().targetTabletBytes()
+                || set.getVersion() >= MAX_SET_VERSION;
     }
 
     private Optional<Command<?>> planBucketSet(@Nullable BucketSetState last, int neededBucketCount) {
@@ -186,7 +187,7 @@ final class RewriteJob {
         double share = estimateLargestShare();
         long roomBytes = findRoomBytes(set);
         long plannedBytes = chain.stream().mapToLong(RewriteTask::getSizeBytes).sum();
-        long freeTabletBytes = context.targetTabletBytes() - getMaxTabletBytes(set);
+        long freeTabletBytes = context.term().config().targetTabletBytes() - getMaxTabletBytes(set);
         // Written tasks need no node, so the chain goes on while its first task is repeated.
         int maxLength = Math.min(2 * context.nodes().getNodes().size(), chain.size() + MAX_STARTS_PER_PASS);
         Set<TabletState> chainedTablets =

@@ -2,6 +2,7 @@ package io.cinder.coordinator.rewrite;
 
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.LeaderContext;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.HeartbeatTracker;
@@ -9,7 +10,6 @@ import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.usage.UsageTracker;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,8 +27,6 @@ public final class RewritePlanner implements LeaderTask {
     /// @param busyNodeIds those that merge for a task
     record Context(
             LeaderContext term,
-            Duration rewriteDelay,
-            long targetTabletBytes,
             RewriteCommands commands,
             NodeRegistry nodes,
             UsageTracker usage,
@@ -45,21 +43,32 @@ public final class RewritePlanner implements LeaderTask {
 
     public RewritePlanner(
             LeaderContext term,
-            Duration rewriteDelay,
-            long targetTabletBytes,
             RewriteCommands commands,
             CatalogState catalog,
             NodeRegistry nodes,
             HeartbeatTracker heartbeats,
             UsageTracker usage) {
-        this.context = new Context(term, rewriteDelay, targetTabletBytes, commands, nodes, usage, new HashSet<>());
+        this.context = new Context(term, commands, nodes, usage, new HashSet<>());
         this.heartbeats = heartbeats;
-        this.finder = new FinishedPartitions(catalog, rewriteDelay);
+        this.finder = new FinishedPartitions(catalog, term.config().rewriteDelay());
+    }
+
+    /// Registers this task and the [DiscardPlanner].
+    public static void registerTasks(
+            HandlerRegistry handlers, RewriteCommands commands, CatalogState catalog, NodeRegistry nodes) {
+        handlers.addLeaderTask(term -> new RewritePlanner(
+                term,
+                commands,
+                catalog,
+                nodes,
+                term.getService(HeartbeatTracker.class),
+                term.getService(UsageTracker.class)));
+        handlers.addLeaderTask(term -> new DiscardPlanner(term, commands));
     }
 
     @Override
     public List<Command<?>> planCommands(long logTimeMillis) {
-        if (context.rewriteDelay().isZero()) {
+        if (context.term().config().rewriteDelay().isZero()) {
             return List.of();
         }
         finder.scanPartitions(logTimeMillis).stream()

@@ -2,6 +2,7 @@ package io.cinder.coordinator.routine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.core.id.NodeId;
 import io.cinder.protocol.coordinator.Command;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,22 @@ public final class TaskAssigner {
         this.nodes = nodes;
         this.slowdowns = slowdowns;
         this.termStartMillis = logTimeMillis;
+    }
+
+    public static void registerService(HandlerRegistry handlers, RoutineLoadJobs jobs, NodeRegistry nodes) {
+        handlers.addLeaderService(
+                TaskAssigner.class,
+                term -> new TaskAssigner(
+                        jobs, nodes, term::getSlowdown, term.batcher().getLogTimeMillis()));
+        handlers.addLeaderTask(term -> term.getService(TaskAssigner.class)::runPass);
+        handlers.addLeaderRequest(
+                PollRoutineTasks.class,
+                (term, request) -> CompletableFuture.completedFuture(term.getService(TaskAssigner.class)
+                        .handlePoll(request, term.batcher().getLogTimeMillis())));
+        handlers.addLeaderRequest(
+                ListRoutineTasks.class,
+                (term, request) -> CompletableFuture.completedFuture(
+                        term.getService(TaskAssigner.class).listTasks(request)));
     }
 
     public PollRoutineTasks.Response handlePoll(PollRoutineTasks request, long logTimeMillis) {

@@ -5,6 +5,7 @@ import com.google.common.collect.SetMultimap;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.correction.VersionHistory;
+import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRecord;
@@ -64,6 +65,18 @@ public final class SplitPlanner implements LeaderTask {
         this.heartbeats = heartbeats;
         this.usage = usage;
         this.targetTabletBytes = targetTabletBytes;
+    }
+
+    public static void registerTask(HandlerRegistry handlers, SplitCommands commands, VersionHistory history) {
+        handlers.addLeaderService(
+                SplitPlanner.class,
+                term -> new SplitPlanner(
+                        commands,
+                        term.getService(HeartbeatTracker.class),
+                        term.getService(UsageTracker.class),
+                        history,
+                        term.config().targetTabletBytes()));
+        handlers.addLeaderTask(term -> term.getService(SplitPlanner.class));
     }
 
     public void recordSizes(NodeId nodeId, Heartbeat.SizeReport report) {

@@ -5,7 +5,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import io.cinder.coordinator.catalog.TabletState;
-import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.machine.CommitBarrier;
 import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.coordinator.machine.LeaderContext;
@@ -18,7 +17,6 @@ import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.metadata.RemoteRange;
 import io.cinder.protocol.tiering.RemoteTask;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -54,14 +52,13 @@ public final class RemoteCleaner implements LeaderTask {
     private Optional<Long> lastFileId = Optional.empty();
 
     /// @param removalDelay at least the query timeout
-    public RemoteCleaner(
-            LeaderContext term, ReplicatedLog log, TieringCommands state, TieringPlanner moves, Duration removalDelay) {
+    public RemoteCleaner(LeaderContext term, TieringCommands state, TieringPlanner moves) {
         this.term = term;
         this.state = state;
         this.moves = moves;
-        barrier = new CommitBarrier(term, log, state.store);
+        barrier = new CommitBarrier(term, state.store);
         runner = new RemoteTaskRunner(term);
-        delayMillis = removalDelay.toMillis();
+        delayMillis = term.config().tabletRemovalDelay().toMillis();
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.publish.PublishFeed;
+import io.cinder.coordinator.usage.UsageTracker;
 import io.cinder.core.codec.TypeId;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
@@ -86,8 +87,16 @@ public final class TieringCommands {
                         policies.hasResources()));
     }
 
-    public RemoteFiles getFiles() {
-        return files;
+    public void registerTasks(HandlerRegistry handlers) {
+        handlers.addLeaderService(
+                TieringPlanner.class, term -> new TieringPlanner(term, this, term.getService(UsageTracker.class)));
+        handlers.addLeaderTask(term -> term.getService(TieringPlanner.class));
+        handlers.addLeaderTask(term -> new RemoteCleaner(term, this, term.getService(TieringPlanner.class)));
+        handlers.addGauge("remote_bytes", "Size of the files in object stores", files::getSizeBytes);
+        handlers.addGauge(
+                "unused_remote_files",
+                "Files in object stores that are being written or await their deletion",
+                files::countUnusedFiles);
     }
 
     /// A table that is dropped for good has lost all its rows.

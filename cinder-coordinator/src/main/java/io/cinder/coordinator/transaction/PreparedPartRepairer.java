@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.LeaderTask;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRecord;
@@ -84,6 +85,21 @@ public final class PreparedPartRepairer implements LeaderTask, PreparedParts {
         this.tablets = tablets;
         this.transactions = transactions;
         this.heartbeats = heartbeats;
+    }
+
+    public static void registerTask(
+            HandlerRegistry handlers, NodeRegistry nodes, TabletDirectory tablets, OpenTransactions transactions) {
+        handlers.addLeaderService(
+                PreparedPartRepairer.class,
+                term -> new PreparedPartRepairer(
+                        term.environment().scheduler(),
+                        term.rpc(),
+                        nodes,
+                        tablets,
+                        transactions,
+                        term.getService(HeartbeatTracker.class)));
+        handlers.addLeaderService(PreparedParts.class, term -> term.getService(PreparedPartRepairer.class));
+        handlers.addLeaderTask(term -> term.getService(PreparedPartRepairer.class));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.cinder.coordinator.transaction;
 import com.google.common.collect.Lists;
 import io.cinder.coordinator.label.LabelTable;
 import io.cinder.coordinator.machine.CommandBatcher;
+import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -49,6 +50,33 @@ public final class PushRequestService {
         this.labels = labels;
         this.termCheck = termCheck;
         this.pacer = new PushPacer(maxMessagesPerSecond, batcher.getLogTimeMillis());
+    }
+
+    public static void registerServices(
+            HandlerRegistry handlers,
+            StateStore store,
+            LabelTable labels,
+            OpenTransactions transactions,
+            TransactionCommands commands) {
+        handlers.addLeaderService(
+                ReservationService.class,
+                term -> new ReservationService(term.environment().scheduler(), term.batcher(), commands, transactions));
+        handlers.addLeaderService(
+                PushRequestService.class,
+                term -> new PushRequestService(
+                        term.environment().scheduler(),
+                        store,
+                        term.batcher(),
+                        term.getService(ReservationService.class),
+                        labels,
+                        term::checkRunning,
+                        term.config().maxPushMessagesPerSecond()));
+        handlers.addLeaderRequest(
+                ReserveTransaction.class,
+                (term, request) -> term.getService(PushRequestService.class).answerReservation(request));
+        handlers.addLeaderRequest(
+                PushBatch.class,
+                (term, batch) -> term.getService(PushRequestService.class).answerBatch(batch));
     }
 
     /// Returns whether the nodes have so many pushes that they must batch their requests.

@@ -1,12 +1,14 @@
 package io.cinder.coordinator.upgrade;
 
 import io.cinder.coordinator.machine.CommandBatcher;
+import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.node.HeartbeatTracker;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.core.runtime.Futures;
 import io.cinder.protocol.membership.FeatureLevel;
+import io.cinder.protocol.membership.FinalizeUpgrade;
 import io.cinder.protocol.membership.GetSupportedFeatureLevel;
 import io.cinder.protocol.membership.ListCoordinators;
 import io.cinder.protocol.rpc.Empty;
@@ -38,6 +40,14 @@ public final class UpgradeFinalizer {
         this.nodes = nodes;
         this.heartbeats = heartbeats;
         this.batcher = batcher;
+    }
+
+    public static void registerHandlers(HandlerRegistry handlers, StateStore store, NodeRegistry nodes) {
+        handlers.addLeaderRequest(
+                FinalizeUpgrade.class,
+                (term, request) -> new UpgradeFinalizer(
+                                term.rpc(), store, nodes, term.getService(HeartbeatTracker.class), term.batcher())
+                        .finalizeUpgrade(request.featureLevel()));
     }
 
     public CompletableFuture<Empty> finalizeUpgrade(int featureLevel) {

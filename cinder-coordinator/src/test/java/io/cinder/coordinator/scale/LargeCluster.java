@@ -3,9 +3,9 @@ package io.cinder.coordinator.scale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinder.coordinator.Coordinator;
-import io.cinder.coordinator.CoordinatorConfig;
 import io.cinder.coordinator.consensus.ReplicatedLog;
 import io.cinder.coordinator.consensus.StateMachine;
+import io.cinder.coordinator.machine.CoordinatorConfig;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.core.runtime.Disk;
 import io.cinder.core.runtime.Environment;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
 import io.cinder.coordinator.Coordinator;
-import io.cinder.coordinator.CoordinatorConfig;
+import io.cinder.coordinator.machine.CoordinatorConfig;
 import io.cinder.coordinator.store.RocksDbStore;
 import io.cinder.testkit.SimulatedProcess;
 import io.cinder.testkit.Simulation;

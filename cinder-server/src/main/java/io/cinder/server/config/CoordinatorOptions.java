@@ -2,7 +2,7 @@ package io.cinder.server.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.cinder.coordinator.CoordinatorConfig;
+import io.cinder.coordinator.machine.CoordinatorConfig;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 

@@ -1,7 +1,7 @@
 package io.cinder.simulation.cluster;
 
-import io.cinder.coordinator.CoordinatorConfig;
 import io.cinder.coordinator.consensus.ConsensusConfig;
+import io.cinder.coordinator.machine.CoordinatorConfig;
 import io.cinder.load.LoadConfig;
 import io.cinder.load.file.FileTaskConfig;
 import io.cinder.load.pipeline.PipelineConfig;

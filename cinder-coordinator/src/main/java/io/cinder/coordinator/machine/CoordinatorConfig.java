@@ -1,4 +1,4 @@
-package io.cinder.coordinator;
+package io.cinder.coordinator.machine;
 
 import java.time.Duration;
 
