@@ -98,8 +98,11 @@ final class CoordinatorMetrics {
     void updateGauges(ClusterState state, List<GetClusterStatus.NodeStatus> nodes) {
         stateGauges.forEach(stateGauge ->
                 stateGauge.gauge().set((double) stateGauge.reader().applyAsLong(state)));
-        state.processor().getHandlers().getGauges().forEach(gauge ->
-            requireNonNull(featureGauges.get(gauge.name())).set((double) gauge.reader().getAsLong()));
+        state.processor()
+                .getHandlers()
+                .getGauges()
+                .forEach(gauge -> requireNonNull(featureGauges.get(gauge.name()))
+                        .set((double) gauge.reader().getAsLong()));
         laggingReplicas.set(nodes.stream()
                 .mapToInt(GetClusterStatus.NodeStatus::laggingReplicaCount)
                 .sum());
