@@ -20,9 +20,10 @@ public final class DiscardPlanner implements LeaderTask {
 
     private final CommitBarrier barrier;
     private final RewriteCommands state;
+
+    /// At least the query timeout.
     private final long delayMillis;
 
-    /// @param removalDelay at least the query timeout
     public DiscardPlanner(LeaderContext term, RewriteCommands state) {
         this.barrier = new CommitBarrier(term, state.store());
         this.state = state;

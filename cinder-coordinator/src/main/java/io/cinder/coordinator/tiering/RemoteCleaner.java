@@ -45,13 +45,14 @@ public final class RemoteCleaner implements LeaderTask {
     private final TieringPlanner moves;
     private final CommitBarrier barrier;
     private final RemoteTaskRunner runner;
+
+    /// At least the query timeout.
     private final long delayMillis;
     private final Set<Long> deletedFileIds = new HashSet<>();
     private final Multiset<NodeId> deletingNodeIds = HashMultiset.create();
     private Optional<TabletId> lastTabletId = Optional.empty();
     private Optional<Long> lastFileId = Optional.empty();
 
-    /// @param removalDelay at least the query timeout
     public RemoteCleaner(LeaderContext term, TieringCommands state, TieringPlanner moves) {
         this.term = term;
         this.state = state;
