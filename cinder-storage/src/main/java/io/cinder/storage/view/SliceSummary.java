@@ -56,8 +56,11 @@ record SliceSummary(
             return summarizeGroups(newRepairCount, endPosition, merged, MIN_KEPT_COUNT);
         }
         long[] oldBounds = omittedBounds;
-        Slice bounded = addToExistingGroups(boundedGroups, added);
         Highest mostAdded = selectHighest(added, 2 * MIN_KEPT_COUNT);
+        Slice bounded = added.createEmpty(
+                boundedGroups.getGroupCount() + mostAdded.groups().getGroupCount());
+        Slice earlierBounded = addToExistingGroups(boundedGroups, added);
+        forEachSlot(earlierBounded, slot -> bounded.addGroup(earlierBounded, slot));
         forEachSlot(mostAdded.groups(), slot -> {
             if (!groups.containsKey(mostAdded.groups(), slot) && !boundedGroups.containsKey(mostAdded.groups(), slot)) {
                 bounded.addTotals(bounded.addGroup(mostAdded.groups(), slot), oldBounds, 0);
