@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /// To read another position, a worker adds or subtracts the deltas in between, only in the slices that it needs, and
 /// then undoes that. So a query does not wait for the rows of other slices.
 final class Generation {
-    /// A search of this size takes about as long as the rest of a ranking.
-    private static final int MAX_SEARCHED_BACKLOG_BYTES = 1 << 20;
+    /// A search of this size takes about as long as the rest of a ranking, and a hundredth of the time to apply it.
+    private static final int MAX_SEARCHED_BACKLOG_BYTES = 4 << 20;
 
     /// The position after which its commits start.
     final long start;

@@ -101,6 +101,19 @@ class GenerationTest {
     }
 
     @Test
+    void selectsThresholdOfEveryRank() {
+        var random = new Random(1);
+        for (long bound : new long[] {1, 3, 100, DeltaLayout.MAX_WORD}) {
+            long[] values = random.longs(200, -bound, bound).toArray();
+            long[] sorted = Arrays.stream(values).sorted().toArray();
+            for (int count = 1; count <= values.length; count++) {
+                assertThat(HighestValues.selectValue(values.clone(), values.length, count))
+                        .isEqualTo(sorted[values.length - count]);
+            }
+        }
+    }
+
+    @Test
     void refusesPositionBeforeForgottenDelta() {
         var generation = new Generation(LAYOUT, 0, lock, Long.MAX_VALUE);
         appendDelta(generation, new Random(1), 10, () -> BigDecimal.ONE);
@@ -122,7 +135,7 @@ class GenerationTest {
     void appliesOnlyLongBacklogWhenOneSliceIsRead() {
         var random = new Random(1);
         var generation = new Generation(LAYOUT, 0, lock, Long.MAX_VALUE);
-        for (int rowCount : new int[] {1_000, 150_000}) {
+        for (int rowCount : new int[] {1_000, 600_000}) {
             appendDelta(generation, random, rowCount, () -> BigDecimal.ONE);
 
             checkTopGroups(random, 0, deltas.size(), List.of(generation));
