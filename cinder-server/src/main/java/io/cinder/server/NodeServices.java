@@ -69,7 +69,7 @@ public record NodeServices(
             NodeProber.start(context);
             registerSlowdownGauges(context, registry);
             new ViewRepairRunner(loader, engine.getBackgroundScanner(), registry).registerHandlers();
-            storage.getViewDeltaRecovery().setBaseRows(new ViewDeltaScanner(context, engine.getBackgroundScanner()));
+            new ViewDeltaScanner(context, engine.getBackgroundScanner(), registry).registerHandlers();
             new ViewFlushRunner(loader, storage.getReplicaReader(), engine.getBackgroundScanner(), registry)
                     .registerHandlers();
             new RewriteService(loader, storage.getReplicaReader(), registry).registerHandlers();

@@ -50,7 +50,6 @@ import io.cinder.storage.staging.StagingStore;
 import io.cinder.storage.store.SegmentStore;
 import io.cinder.storage.store.StorageDevice;
 import io.cinder.storage.store.StorageDisk;
-import io.cinder.storage.view.DeltaRecovery;
 import io.cinder.storage.view.ViewBuffers;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
@@ -193,10 +192,6 @@ public final class StorageService {
     public void startDeferredMerges() {
         compactor.startDeferredMerges();
         metrics.refreshStatistics();
-    }
-
-    public DeltaRecovery getViewDeltaRecovery() {
-        return viewBuffers.getRecovery();
     }
 
     public PartAssembler getPartAssembler() {

@@ -37,6 +37,19 @@ public final class SimulatedCluster {
         this(simulation, ClusterSettings.drawSettings(simulation.getRandom()));
     }
 
+    public static SimulatedCluster withNodes(Simulation simulation, int nodeCount, int rackCount) {
+        ClusterSettings drawn = ClusterSettings.drawSettings(simulation.getRandom());
+        return new SimulatedCluster(
+                simulation,
+                new ClusterSettings(
+                        drawn.coordinatorCount(),
+                        nodeCount,
+                        rackCount,
+                        drawn.coordinator(),
+                        drawn.consensus(),
+                        drawn.node()));
+    }
+
     /// Returns a cluster that rewrites each partition by bucket at every short pause of its loads.
     public static SimulatedCluster withRewrites(Simulation simulation) {
         return new SimulatedCluster(

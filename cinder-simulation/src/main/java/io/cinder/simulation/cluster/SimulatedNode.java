@@ -20,10 +20,12 @@ import io.cinder.storage.store.StorageDevice;
 import io.cinder.testkit.SimulatedProcess;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// The real storage engine, load path and scan path of one node.
@@ -137,10 +139,19 @@ public final class SimulatedNode extends SimulatedServer {
 
     /// Returns the sum of a counter's values with `labelValue` for `labelName`, since the node's last start.
     public long readCounter(String name, String labelName, String labelValue) {
+        return sumCounter(name, labels -> labelValue.equals(labels.get(labelName)));
+    }
+
+    /// Returns the sum of all values of a counter, since the node's last start.
+    public long readCounter(String name) {
+        return sumCounter(name, _ -> true);
+    }
+
+    private long sumCounter(String name, Predicate<Labels> filter) {
         var counter = (CounterSnapshot)
                 registry.scrape(scraped -> scraped.startsWith(name)).get(0);
         return (long) counter.getDataPoints().stream()
-                .filter(point -> labelValue.equals(point.getLabels().get(labelName)))
+                .filter(point -> filter.test(point.getLabels()))
                 .mapToDouble(CounterSnapshot.CounterDataPointSnapshot::getValue)
                 .sum();
     }

@@ -92,7 +92,8 @@ final class ViewClient {
             TableDescriptor table = cluster.drawElement(tables);
             Shape shape = cluster.drawElement(List.of(Shape.values()));
             DdlCommand command = table.materializedViews().size() < MAX_VIEW_COUNT
-                    ? new CreateMaterializedView(cluster.createRequestId(), table.id(), defineView(table, shape), true)
+                    ? new CreateMaterializedView(
+                            cluster.createRequestId(), table.id(), defineView(table, shape, random.nextInt(1, 3)), true)
                     : new DropMaterializedView(cluster.createRequestId(), table.id(), shape.name(), true);
             return cluster.callLeader(command).exceptionally(thrown -> {
                 if (CinderException.from(thrown).getCode() != ErrorCode.TABLE_NOT_FOUND) {
@@ -101,6 +102,11 @@ final class ViewClient {
                 return Empty.INSTANCE;
             });
         });
+    }
+
+    CompletableFuture<?> createPlainView(TableDescriptor table, int bucketCount) {
+        return cluster.callLeader(new CreateMaterializedView(
+                cluster.createRequestId(), table.id(), defineView(table, Shape.PLAIN, bucketCount), false));
     }
 
     /// A scenario is too short and too slow for a flush or a spread key to be due.
@@ -162,7 +168,7 @@ final class ViewClient {
                 .thenApply(snapshot -> requireNonNull(snapshot.catalog()).tables());
     }
 
-    private MaterializedView defineView(TableDescriptor table, Shape shape) {
+    private MaterializedView defineView(TableDescriptor table, Shape shape, int bucketCount) {
         var snapshot = new TableSnapshot(table, 0, 0, Collections.emptyNavigableMap(), List.of());
         var views = new ViewRewriter(Map.of(table.getName(), snapshot), /* isEnabled= */ false);
         PlanNode root = planQuery(snapshot, shape, shape == Shape.WITH_MAXIMUM, views);
@@ -174,7 +180,7 @@ final class ViewClient {
                         shape.name(),
                         "",
                         List.of("c0"),
-                        random.nextInt(1, 3),
+                        bucketCount,
                         cluster.getNodes().size());
     }
 

@@ -71,7 +71,8 @@ public final class ViewBuffers {
     private final Histogram waitTimes;
     private final Map<TabletId, TabletBuffer> buffers = new LinkedHashMap<>();
 
-    private boolean isWorking;
+    private boolean isApplying;
+    private boolean isSummarizing;
     private boolean isTicking;
     private long tickCount;
     private long nextMemoryFlushTick;
@@ -86,8 +87,8 @@ public final class ViewBuffers {
         deltas = new DeltaStore(context.environment(), pool, pool.getLimitBytes() / 4);
         summaries = new SummaryCache(pool, pool.getLimitBytes() / 4);
         summaries.registerMetrics(registry);
-        poller = new CommitPoller(context, buffer -> removeBuffer(buffer.tabletId), this::startWorker);
-        recovery = new DeltaRecovery(context, deltas, this::receiveDeltas, registry);
+        poller = new CommitPoller(context, buffer -> removeBuffer(buffer.tabletId), this::applyDeltas);
+        recovery = new DeltaRecovery(context, deltas, this::receiveDeltas, this::recoverMissingDeltas, registry);
         holeCount = Counter.builder()
                 .name("cinder_view_discarded_buffers_total")
                 .help(
@@ -106,10 +107,6 @@ public final class ViewBuffers {
                 .register(registry);
         context.rpc().registerReceiver(SendViewDeltas.class, (_, message) -> receiveDeltas(message));
         context.rpc().registerReceiver(SendViewRepairRows.class, (_, message) -> summaries.addRepairRows(message));
-    }
-
-    public DeltaRecovery getRecovery() {
-        return recovery;
     }
 
     /// Waits until the replica has the deltas of `snapshot`. Otherwise the result fails with
@@ -229,7 +226,8 @@ public final class ViewBuffers {
             buffers.values().removeIf(buffer -> buffer.isIdle() && !polled.contains(buffer));
         }
         poller.pollCommits(polled);
-        startWorker();
+        applyDeltas();
+        releaseFlushedGenerations();
         isTicking = false;
         if (!buffers.isEmpty() || !deltas.isEmpty()) {
             startTicking();
@@ -317,57 +315,69 @@ public final class ViewBuffers {
         buffer.discardThrough(last.start + 1);
     }
 
-    /// Adds the committed deltas to their totals, and releases flushed generations after it has summarized them.
-    private void startWorker() {
-        if (isWorking) {
+    /// Adds the committed deltas to their totals.
+    private void applyDeltas() {
+        if (isApplying) {
             return;
         }
         List<Runnable> steps = new ArrayList<>();
-        List<Runnable> releases = new ArrayList<>();
         for (TabletBuffer buffer : buffers.values()) {
-            for (Generation generation : buffer.getGenerations()) {
-                if (generation.hasUnappliedDeltas()) {
-                    long position = buffer.getKnownPosition();
-                    steps.add(() -> generation.applyDeltas(position));
-                }
-            }
-            addRelease(buffer, steps, releases);
+            long position = buffer.getKnownPosition();
+            buffer.getGenerations().stream()
+                    .filter(Generation::hasUnappliedDeltas)
+                    .forEach(generation -> steps.add(() -> generation.applyDeltas(position)));
         }
-        if (steps.isEmpty() && releases.isEmpty()) {
+        if (!steps.isEmpty()) {
+            isApplying = true;
+            runSteps(WorkClass.VIEW, steps, () -> isApplying = false);
+        }
+    }
+
+    /// Releases flushed generations after it has summarized them. That takes as long as adding seconds of deltas, so
+    /// it has its own thread: queries would otherwise have to add those.
+    private void releaseFlushedGenerations() {
+        if (isSummarizing) {
             return;
         }
-        isWorking = true;
+        // At the limit, one would be discarded without being summarized, and each ranking would read its stored rows.
+        Duration retention =
+                pool.getUsedBytes() > pool.getLimitBytes() / 3 * 2 ? MIN_SNAPSHOT_RETENTION : SNAPSHOT_RETENTION;
+        List<Runnable> steps = new ArrayList<>();
+        Map<TabletBuffer, Long> endPositions = new LinkedHashMap<>();
+        for (TabletBuffer buffer : buffers.values()) {
+            List<Generation> generations = buffer.getGenerations();
+            if (generations.isEmpty() || !buffer.isFlushed(generations.getFirst(), retention)) {
+                continue;
+            }
+            Generation flushed = generations.getFirst();
+            long start = buffer.getCompleteStart();
+            buffer.findEnd(flushed).ifPresent(end -> {
+                if (buffer.layout.isAdditive()) {
+                    steps.add(() -> summarizeGeneration(buffer.tabletId, start, flushed, end));
+                }
+                endPositions.put(buffer, end);
+            });
+        }
+        if (!endPositions.isEmpty()) {
+            isSummarizing = true;
+            runSteps(WorkClass.COPY, steps, () -> {
+                isSummarizing = false;
+                endPositions.forEach(TabletBuffer::discardThrough);
+            });
+        }
+    }
+
+    private void runSteps(WorkClass workClass, List<Runnable> steps, Runnable onEnd) {
         Futures.addCallback(
-                context.environment().workers().submit(WorkClass.VIEW, () -> {
+                context.environment().workers().submit(workClass, () -> {
                     steps.forEach(Runnable::run);
                     return Empty.INSTANCE;
                 }),
                 scheduler,
-                _ -> {
-                    isWorking = false;
-                    releases.forEach(Runnable::run);
-                },
+                _ -> onEnd.run(),
                 failure -> {
                     throw failure;
                 });
-    }
-
-    private void addRelease(TabletBuffer buffer, List<Runnable> steps, List<Runnable> releases) {
-        List<Generation> generations = buffer.getGenerations();
-        // At the limit, it would be discarded without being summarized, and each ranking would read its stored rows.
-        Duration retention =
-                pool.getUsedBytes() > pool.getLimitBytes() / 3 * 2 ? MIN_SNAPSHOT_RETENTION : SNAPSHOT_RETENTION;
-        if (generations.isEmpty() || !buffer.isFlushed(generations.getFirst(), retention)) {
-            return;
-        }
-        Generation flushed = generations.getFirst();
-        buffer.findEnd(flushed).ifPresent(end -> {
-            if (buffer.layout.isAdditive()) {
-                long start = buffer.getCompleteStart();
-                steps.add(() -> summarizeGeneration(buffer.tabletId, start, flushed, end));
-            }
-            releases.add(() -> buffer.discardThrough(end));
-        });
     }
 
     private void summarizeGeneration(TabletId tabletId, long startPosition, Generation flushed, long endPosition) {
