@@ -1,12 +1,9 @@
 package io.cinder.query.scan;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.ColumnVector;
 import io.cinder.core.batch.LongVector;
-import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
 import io.cinder.query.memory.MemoryAccount;
@@ -22,14 +19,11 @@ import io.cinder.storage.segment.ColumnChunk;
 import io.cinder.storage.segment.RowBitmap;
 import io.cinder.storage.segment.RowMask;
 import io.cinder.storage.segment.Segment;
-import io.cinder.storage.segment.SegmentVersion;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /// Decodes the visible rows that pass a scan's conditions, of one row group after another, into the same vectors. One
@@ -67,7 +61,7 @@ final class RowGroupReader {
 
     private int nextRow;
     private @Nullable Segment transactionSegment;
-    private Map<Long, TransactionId> transactionsByVersion = Map.of();
+    private VersionTransactions transactions = new VersionTransactions(List.of());
 
     RowGroupReader(
             PlanNode.TabletScan scan,
@@ -317,14 +311,10 @@ final class RowGroupReader {
         private void replaceVersionsByTransactions(long[] values) {
             Segment segment = rowGroup.selection().segment();
             if (!segment.equals(transactionSegment)) {
-                transactionsByVersion = segment.readVersions().stream()
-                        .collect(Collectors.toMap(SegmentVersion::version, SegmentVersion::transactionId));
+                transactions = new VersionTransactions(segment.readVersions());
                 transactionSegment = segment;
             }
-            for (int row = 0; row < batch.getRowCount(); row++) {
-                values[row] =
-                        requireNonNull(transactionsByVersion.get(values[row])).value();
-            }
+            transactions.replaceVersions(values, batch.getRowCount());
         }
     }
 }
