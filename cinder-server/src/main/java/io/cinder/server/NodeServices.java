@@ -101,6 +101,12 @@ public record NodeServices(
                         context.environment().workers().getTaskDelay().toNanos() / 1e9))
                 .register(registry);
         GaugeWithCallback.builder()
+                .name("cinder_bulk_processor_limit")
+                .help("The processors that file loads, rewrites and large merges may use together beside requests")
+                .callback(callback ->
+                        callback.call(context.environment().workers().getBulkProcessorLimit()))
+                .register(registry);
+        GaugeWithCallback.builder()
                 .name("cinder_node_slowdown")
                 .help(
                         "How many times as long a step or a push takes here as on the median node; 1 unless work avoids this node")

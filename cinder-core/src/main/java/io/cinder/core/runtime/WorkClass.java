@@ -14,7 +14,7 @@ public enum WorkClass {
     DISK_BACKLOG,
     /// Scans, and the repair reads on which a query waits.
     QUERY,
-    /// Compaction, scrub and checkpoints.
+    /// The merges for which loads may come to wait, scrub and checkpoints.
     BACKGROUND,
     /// The short steps that copy segments between nodes, or flush a view. Behind a merge, they would exceed their
     /// timeouts.
@@ -26,7 +26,8 @@ public enum WorkClass {
     /// disk, and short merges.
     KEY_INDEX,
 
-    /// Reading, encoding and merging the rows of file loads. It has the lowest priority.
+    /// Work for which no request waits: file loads, rewrites, backups and large merges. It has the lowest priority, and
+    /// shares one limit of CPU time (see [Workers#paceBulkTask]).
     BULK,
     /// Reads and writes of file loads that do no work per row. Tasks of other nodes wait for them.
     BULK_IO,

@@ -34,6 +34,11 @@ public interface Workers {
     /// Blocks while bulk work exceeds its share of the processors. A `BULK` task calls it after each step.
     default void paceBulkTask() {}
 
+    /// Returns that share, as a number of processors.
+    default double getBulkProcessorLimit() {
+        return getParallelism(WorkClass.BULK);
+    }
+
     /// Returns how many `BULK` tasks that share keeps busy now.
     default int getPacedBulkParallelism() {
         return Integer.MAX_VALUE;

@@ -6,6 +6,7 @@ import io.cinder.storage.file.StoredSegment;
 import io.cinder.storage.replica.Rowset;
 import io.cinder.storage.segment.MergeGrowthException;
 import io.cinder.storage.segment.MergePlanner;
+import io.cinder.storage.segment.SegmentOutput;
 import io.cinder.storage.segment.SegmentSelection;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,12 +20,23 @@ final class CompactionOutput {
     private final MergerPool mergers;
     private final SegmentFileWriter writer;
     private final MergeSelection selection;
+    private final SegmentOutput output;
     private final Map<SegmentSelection, StoredSegment> copyableInputs = new HashMap<>();
     private final List<StoredSegment> segments = new ArrayList<>();
     private long rowCount;
     private boolean isUnmergeable;
 
-    CompactionOutput(TableSchema schema, MergerPool mergers, SegmentFileWriter writer, MergeSelection selection) {
+    /// @param afterWrite runs after each merged row group
+    CompactionOutput(
+            TableSchema schema,
+            MergerPool mergers,
+            SegmentFileWriter writer,
+            MergeSelection selection,
+            Runnable afterWrite) {
+        this.output = bytes -> {
+            writer.write(bytes);
+            afterWrite.run();
+        };
         this.selection = selection;
         this.schema = schema;
         this.mergers = mergers;
@@ -59,8 +71,8 @@ final class CompactionOutput {
         }
         try {
             rowCount += selection.combinesRows()
-                    ? mergers.combineSegments(schema, inputs, selection.versions(), writer)
-                    : mergers.mergeSegments(schema, inputs, writer);
+                    ? mergers.combineSegments(schema, inputs, selection.versions(), output)
+                    : mergers.mergeSegments(schema, inputs, output);
             segments.add(writer.finishSegment());
         } catch (MergeGrowthException _) {
             writer.discardSegment();

@@ -4,7 +4,6 @@ import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.memory.MemoryPool;
-import io.cinder.core.memory.MemoryReservation;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
@@ -19,12 +18,8 @@ import io.cinder.storage.replica.Rowset;
 import io.cinder.storage.replica.RowsetVerifier;
 import io.cinder.storage.replica.SegmentCounts;
 import io.cinder.storage.replica.SizeClass;
-import io.cinder.storage.segment.MergePlanner;
-import io.cinder.storage.segment.SegmentSelection;
 import io.cinder.storage.store.SegmentStore;
 import io.cinder.storage.store.StorageDisk;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,13 +30,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /// Runs the merges that [CompactionPolicy] selects, several at once on a hot replica. It belongs to the event loop.
 ///
 /// The replicas of a tablet become due one after the other. The first to start a merge claims its versions, and the
 /// others fetch the result.
+///
+/// A large merge for which no load waits is *paced*: it shares the processors that requests leave with file loads.
+/// Paced
+/// merges have their own slots, so they delay no other merge.
 public final class Compactor {
     /// Each merge rank adds this share to the active segment count. By default that gives 64, 76 and 88.
     private static final double RANK_SEGMENT_COUNT_RATIO = 0.1875;
@@ -57,9 +55,6 @@ public final class Compactor {
     /// With less, fewer merges run at once, because narrow ones would rewrite long strings many times.
     private static final long MIN_MERGE_MEMORY_BYTES = 20 << 20;
 
-    /// Up to this size, a result is read once for all peers. A fetch reads it three times for each.
-    private static final long MAX_ANNOUNCED_BYTES = 2 << 20;
-
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     private final Environment environment;
@@ -68,8 +63,7 @@ public final class Compactor {
     private final RowsetVerifier verifier;
     private final CompactionConfig config;
     private final CompactionPolicy policy;
-    private final MergerPool mergers;
-    private final MemoryPool memoryPool;
+    private final RowsetMerger merger;
     private final MergeListener listener;
     private final PeerClaims peerClaims;
 
@@ -91,6 +85,7 @@ public final class Compactor {
     private boolean dispatchScheduled;
     private int runningCount;
     private int runningLargeCount;
+    private int runningPacedCount;
     private long compactedRowCount;
 
     public Compactor(
@@ -109,8 +104,6 @@ public final class Compactor {
         this.verifier = verifier;
         this.config = config;
         this.policy = new CompactionPolicy(config);
-        this.mergers = mergers;
-        this.memoryPool = environment.memory().getPool(MemoryShare.COMPACTION);
         this.maxRunningCount = Math.clamp(
                 config.memoryBytes() / MIN_MERGE_MEMORY_BYTES,
                 1,
@@ -118,6 +111,8 @@ public final class Compactor {
         boolean hasSeveralDisks = segmentStore.hasSeveralDisks();
         this.maxTotalCount = maxRunningCount + (hasSeveralDisks ? Math.min(2, maxRunningCount) : 0);
         this.maxTotalLargeCount = getMaxLargeCount() + (hasSeveralDisks ? 1 : 0);
+        MemoryPool memoryPool = environment.memory().getPool(MemoryShare.COMPACTION);
+        this.merger = new RowsetMerger(config, mergers, memoryPool, memoryPool.getGuaranteedBytes() / maxTotalCount);
         this.queues = segmentStore.getDisks().stream().map(_ -> new DiskQueue()).toList();
         replicas.addListener(this::handleReplicaChange);
     }
@@ -130,7 +125,7 @@ public final class Compactor {
     }
 
     public int getRunningCount() {
-        return runningCount;
+        return runningCount + runningPacedCount;
     }
 
     /// Returns the replicas that are being merged, or will be if no further load arrives.
@@ -315,16 +310,31 @@ public final class Compactor {
             StorageDisk disk = candidate.replica.selectDisk();
             boolean allowsLarge =
                     queue.runningLargeCount < getMaxLargeCount() && runningLargeCount < maxTotalLargeCount;
+            boolean allowsPaced =
+                    queue.runningPacedCount < getMaxLargeCount() && runningPacedCount < maxTotalLargeCount;
             long limitBytes = Math.min(
                     disk.getMonitor().getUsableBytes(), allowsLarge ? Long.MAX_VALUE : config.largeSegmentBytes());
-            Optional<MergeSelection> selected = selectMerge(candidate, limitBytes);
+            Optional<MergeSelection> selected = selectMerge(candidate, limitBytes)
+                    .filter(selection -> allowsPaced || classifyMerge(candidate, selection) != MergeKind.PACED);
             if (selected.isPresent()) {
                 MergeSelection selection = selected.get();
-                boolean large = selection.getSizeBytes() >= config.largeSegmentBytes();
-                startMerge(new Merge(queue, candidate, selection, large, disk.createWriter()));
+                startMerge(new Merge(
+                        queue, candidate, selection, classifyMerge(candidate, selection), disk.createWriter()));
                 queueCandidate(candidate);
             }
         }
+    }
+
+    /// Pacing keeps the segment counts bounded: an idle replica does not grow, and an overdue pass is not paced. A heap
+    /// that holds only one merge has no memory for a paced one beside it.
+    private MergeKind classifyMerge(Candidate candidate, MergeSelection selection) {
+        if (selection.getSizeBytes() < config.largeSegmentBytes()) {
+            return MergeKind.SMALL;
+        }
+        boolean mayWait = config.classifyRowset(selection.inputs().getFirst()) == SizeClass.DEFERRED
+                ? !candidate.deferred.isOverdue()
+                : candidate.loads.isIdle(environment.scheduler().getNanoTime());
+        return mayWait && maxRunningCount > 1 ? MergeKind.PACED : MergeKind.LARGE;
     }
 
     /// Returns the next merge of less than `limitBytes`, if one is due.
@@ -395,8 +405,14 @@ public final class Compactor {
                 replica, merge.selection().versions(), merge.selection().getSizeBytes());
         merge.candidate().mergingRowsets.addAll(merge.inputs());
         addRunningMerge(merge, 1);
+        boolean isPaced = merge.kind() == MergeKind.PACED;
+        Runnable afterWrite =
+                isPaced ? new PacedMerge(environment, replica, merge.selection(), listener)::finishStep : () -> {};
         Futures.addCallback(
-                segmentStore.readEntries(WorkClass.BACKGROUND, merge.inputs(), () -> mergeRowsets(schema, merge)),
+                segmentStore.readEntries(
+                        isPaced ? WorkClass.BULK : WorkClass.BACKGROUND,
+                        merge.inputs(),
+                        () -> merger.mergeRowsets(schema, merge.selection(), merge.writer(), afterWrite)),
                 environment.scheduler(),
                 result -> {
                     compactedRowCount += result.rowCount();
@@ -414,35 +430,9 @@ public final class Compactor {
         Candidate candidate = merge.candidate();
 
         candidate.retryNanos = environment.scheduler().getNanoTime() + RETRY_DELAY.toNanos();
-        if (enabled) {
+        if (enabled && !candidate.replica.isRemoved()) {
             verifier.handleReadFailure("compact", candidate.replica, merge.inputs(), failure);
         }
-    }
-
-    private MergeResult mergeRowsets(TableSchema schema, Merge merge) throws IOException {
-        var output = new CompactionOutput(schema, mergers, merge.writer(), merge.selection());
-        List<SegmentSelection> segments = output.openInputs();
-        ToLongFunction<SegmentSelection> inputSizer = MergePlanner.createInputSizer(schema, segments);
-        try (MemoryReservation memory = memoryPool.openReservation("a compaction")) {
-            long maxInputBytes = reserveInputBytes(
-                    memory, segments.stream().mapToLong(inputSizer).sum());
-            for (List<SegmentSelection> inputs : policy.partitionInputs(segments, inputSizer, maxInputBytes)) {
-                output.mergeInputs(inputs);
-            }
-        }
-        Rowset rowset = output.finishRowset();
-        boolean isSmall = rowset.getSegmentCount() == 1 && rowset.getSizeBytes() <= MAX_ANNOUNCED_BYTES;
-        return new MergeResult(
-                rowset,
-                output.getRowCount(),
-                isSmall ? rowset.getSegments().getFirst().readAllBytes() : null);
-    }
-
-    /// Returns the input bytes that one merge may hold. While memory is scarce, merges are narrower but still run.
-    private long reserveInputBytes(MemoryReservation memory, long inputBytes) {
-        long neededBytes = MergePlanner.INPUT_COPY_COUNT * Math.min(inputBytes, config.memoryBytes());
-        return memory.addAvailableBytes(memoryPool.getGuaranteedBytes() / maxTotalCount, neededBytes)
-                / MergePlanner.INPUT_COPY_COUNT;
     }
 
     private void finishMerge(Merge merge) {
@@ -454,17 +444,30 @@ public final class Compactor {
     }
 
     private void addRunningMerge(Merge merge, int delta) {
-        runningCount += delta;
-        runningLargeCount += merge.large() ? delta : 0;
-        merge.queue().runningCount += delta;
-        merge.queue().runningLargeCount += merge.large() ? delta : 0;
         merge.candidate().runningCount += delta;
+        if (merge.kind() == MergeKind.PACED) {
+            runningPacedCount += delta;
+            merge.queue().runningPacedCount += delta;
+            return;
+        }
+        int largeDelta = merge.kind() == MergeKind.LARGE ? delta : 0;
+        runningCount += delta;
+        runningLargeCount += largeDelta;
+        merge.queue().runningCount += delta;
+        merge.queue().runningLargeCount += largeDelta;
+    }
+
+    private enum MergeKind {
+        SMALL,
+        LARGE,
+        PACED
     }
 
     private static final class DiskQueue {
         final LinkedHashSet<Candidate> candidates = new LinkedHashSet<>();
         int runningCount;
         int runningLargeCount;
+        int runningPacedCount;
     }
 
     private static final class Candidate {
@@ -488,12 +491,9 @@ public final class Compactor {
     }
 
     private record Merge(
-            DiskQueue queue, Candidate candidate, MergeSelection selection, boolean large, SegmentFileWriter writer) {
+            DiskQueue queue, Candidate candidate, MergeSelection selection, MergeKind kind, SegmentFileWriter writer) {
         List<Rowset> inputs() {
             return selection.inputs();
         }
     }
-
-    private record MergeResult(
-            Rowset rowset, long rowCount, @Nullable ByteBuffer segmentBytes) {}
 }

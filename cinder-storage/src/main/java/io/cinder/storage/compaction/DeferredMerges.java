@@ -71,6 +71,11 @@ final class DeferredMerges {
         return Math.max(0, replica.getSegmentCounts().getCount(SizeClass.DEFERRED) - 2 * maxSegmentCount);
     }
 
+    /// Returns whether the segments are half way from the count that starts a pass to the one at which loads wait.
+    boolean isOverdue() {
+        return replica.getSegmentCounts().getCount(SizeClass.DEFERRED) > maxSegmentCount + maxSegmentCount / 2;
+    }
+
     /// Starts or ends a pass.
     ///
     /// @param schema null for a replica that is removed
@@ -113,7 +118,7 @@ final class DeferredMerges {
     /// a pass would merge some rows twice.
     void recordPeerClaim(ClaimMerge claim, long nowNanos) {
         VersionSet versions = VersionSet.fromArray(claim.versionRanges());
-        long endNanos = nowNanos + PeerClaims.computeTimeout(claim).toNanos();
+        long endNanos = nowNanos + PeerClaims.computeTimeout(claim.sizeBytes()).toNanos();
         if (endNanos - resumeNanos > 0
                 && Iterables.any(
                         replica.getRowsets(),

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Learns of this node's merges, and knows those of its peers, on the event loop.
 public interface MergeListener {
+    /// A paced merge calls this again while it progresses, which renews its claim.
     void onMergeStarted(Replica replica, VersionSet versions, long inputBytes);
 
     /// @param segmentBytes the contents of `merged` if it is one small segment

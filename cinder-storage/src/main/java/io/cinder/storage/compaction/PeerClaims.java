@@ -52,12 +52,12 @@ final class PeerClaims {
         if (!lateNodeIds.contains(claim.nodeId())) {
             claims.put(replica, claim);
         }
-        scheduler.schedule(computeTimeout(message), () -> expireClaim(replica, claim));
+        scheduler.schedule(computeTimeout(message.sizeBytes()), () -> expireClaim(replica, claim));
     }
 
-    /// Returns how long the claimed merge and its transfer may take.
-    static Duration computeTimeout(ClaimMerge message) {
-        return Comparators.min(BASE_TIMEOUT.plusMillis(message.sizeBytes() / MIN_BYTES_PER_MILLISECOND), MAX_TIMEOUT);
+    /// Returns how long a merge of `inputBytes` and its transfer may take.
+    static Duration computeTimeout(long inputBytes) {
+        return Comparators.min(BASE_TIMEOUT.plusMillis(inputBytes / MIN_BYTES_PER_MILLISECOND), MAX_TIMEOUT);
     }
 
     /// Returns the rowsets of `replica` that the result of a peer will replace.
@@ -69,6 +69,10 @@ final class PeerClaims {
 
     private void expireClaim(Replica replica, Claim claim) {
         claims.remove(replica, claim);
+        if (claims.containsEntry(replica, claim)) {
+            // The peer has renewed it.
+            return;
+        }
         if (findUnmergedRowsets(replica, claim).isEmpty()) {
             lateNodeIds.remove(claim.nodeId());
         } else {

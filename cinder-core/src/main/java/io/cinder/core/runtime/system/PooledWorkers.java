@@ -12,6 +12,7 @@ import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.Workers;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,8 +96,11 @@ public final class PooledWorkers implements Workers, AutoCloseable {
         checkArgument(processorCount > 0, "processorCount=%s is not positive", processorCount);
         this.scheduler = scheduler;
         this.processorCount = processorCount;
-        this.bulkPacer = new WorkPacer(Ticker.systemTicker(), processorCount, PacingPolicy.BULK);
-        this.backlogPacer = new WorkPacer(Ticker.systemTicker(), processorCount, PacingPolicy.BACKLOG);
+        // Only the bulk pacer reads it, under its lock.
+        var idleMeter = new IdleProcessorMeter(Ticker.systemTicker(), Path.of("/proc"));
+        this.bulkPacer = new WorkPacer(
+                Ticker.systemTicker(), processorCount, PacingPolicy.BULK, idleMeter::measureIdleProcessors);
+        this.backlogPacer = new WorkPacer(Ticker.systemTicker(), processorCount, PacingPolicy.BACKLOG, () -> 0);
         for (WorkClass workClass : WorkClass.values()) {
             pools.put(workClass, createPool(workClass));
         }
@@ -168,6 +172,11 @@ public final class PooledWorkers implements Workers, AutoCloseable {
     @Override
     public void paceBulkTask() {
         paceStep(bulkPacer);
+    }
+
+    @Override
+    public double getBulkProcessorLimit() {
+        return bulkPacer.getLimit();
     }
 
     @Override

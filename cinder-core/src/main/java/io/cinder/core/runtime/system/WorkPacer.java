@@ -2,6 +2,7 @@ package io.cinder.core.runtime.system;
 
 import com.google.common.base.Ticker;
 import java.time.Duration;
+import java.util.function.DoubleSupplier;
 
 /// Limits the CPU time of one class of work while it competes with clients' requests for processors. Thread-safe.
 ///
@@ -14,9 +15,13 @@ final class WorkPacer {
     private static final long ADJUSTMENT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
     private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /// New work starts at this multiple of the minimum.
+    private static final double INITIAL_LIMIT_RATIO = 2.5;
+
     private final Ticker clock;
     private final int processorCount;
     private final PacingPolicy policy;
+    private final DoubleSupplier idleProcessorCount;
     private volatile long clientTaskNanos;
     private double allowedProcessorCount;
 
@@ -26,7 +31,8 @@ final class WorkPacer {
     private long intervalStartNanos;
     private ThreadTimes intervalTimes = ThreadTimes.ZERO;
 
-    WorkPacer(Ticker clock, int processorCount, PacingPolicy policy) {
+    WorkPacer(Ticker clock, int processorCount, PacingPolicy policy, DoubleSupplier idleProcessorCount) {
+        this.idleProcessorCount = idleProcessorCount;
         this.clock = clock;
         this.processorCount = processorCount;
         this.policy = policy;
@@ -63,6 +69,11 @@ final class WorkPacer {
         return isIdleSince(resumeNanos) ? 1 : (int) Math.ceil(2 * allowedProcessorCount);
     }
 
+    /// Returns the processors that the work may use, or has last been allowed to.
+    synchronized double getLimit() {
+        return hasClients() && allowedProcessorCount > 0 ? allowedProcessorCount : processorCount;
+    }
+
     private boolean hasClients() {
         return clock.read() - clientTaskNanos < policy.clientTimeout.toNanos();
     }
@@ -77,9 +88,10 @@ final class WorkPacer {
                 allowedProcessorCount,
                 cpuNanos / (nowNanos - intervalStartNanos),
                 intervalTimes.waitNanos() / cpuNanos);
+        double minLimit = policy.computeMinLimit(processorCount, idleProcessorCount);
         // The limit of an earlier load says nothing about the present traffic.
         allowedProcessorCount =
-                isIdleSince(resumeNanos) ? policy.initialLimit : Math.clamp(limit, policy.minLimit, processorCount);
+                isIdleSince(resumeNanos) ? INITIAL_LIMIT_RATIO * minLimit : Math.clamp(limit, minLimit, processorCount);
         intervalStartNanos = nowNanos;
         intervalTimes = ThreadTimes.ZERO;
     }
