@@ -1,6 +1,7 @@
 package io.cinder.load.transaction;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
@@ -9,6 +10,8 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.load.admission.LoadMemory;
 import io.cinder.protocol.coordinator.LeaderRequest;
+import io.cinder.protocol.metadata.MetadataClient;
+import io.cinder.protocol.metadata.TableDescriptor;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.rpc.Empty;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import org.slf4j.Logger;
@@ -54,12 +58,31 @@ record TransactionContext(
     }
 
     /// Returns the cached table, unless it is older than `layoutVersion`.
+    ///
+    /// That version covers the table's materialized views, whose placement the load needs after its last byte. So
+    /// they are refreshed with the table, or in the background if a query has refreshed only the table.
     private CompletableFuture<TableSnapshot> getTable(TableId tableId, long layoutVersion) {
-        return node.metadata()
-                .findCachedTable(tableId)
-                .filter(table -> table.layoutVersion() >= layoutVersion)
-                .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> refreshTable(tableId));
+        MetadataClient metadata = node.metadata();
+        List<TableId> staleViewIds = metadata
+                .getCachedCatalog()
+                .findTable(tableId)
+                .map(TableDescriptor::listStoredTableIds)
+                .orElse(List.of())
+                .stream()
+                .filter(id -> !id.equals(tableId)
+                        && metadata.findCachedTable(id)
+                                .filter(view -> view.logIndex() >= layoutVersion)
+                                .isEmpty())
+                .toList();
+        Optional<TableSnapshot> cached =
+                metadata.findCachedTable(tableId).filter(table -> table.layoutVersion() >= layoutVersion);
+        if (cached.isEmpty()) {
+            return refreshTable(tableId, staleViewIds);
+        }
+        if (!staleViewIds.isEmpty()) {
+            Futures.addCallback(refreshTable(tableId, staleViewIds), getScheduler(), _ -> {}, _ -> {});
+        }
+        return CompletableFuture.completedFuture(cached.get());
     }
 
     /// Returns the table of each target, in their order. An overwrite writes to no existing partition, so its table
@@ -82,8 +105,12 @@ record TransactionContext(
     }
 
     CompletableFuture<TableSnapshot> refreshTable(TableId tableId) {
+        return refreshTable(tableId, List.of());
+    }
+
+    private CompletableFuture<TableSnapshot> refreshTable(TableId tableId, List<TableId> viewIds) {
         return node.metadata()
-                .takeSnapshot(List.of(tableId), config.coordinatorTimeout())
+                .takeSnapshot(Lists.asList(tableId, viewIds.toArray(TableId[]::new)), config.coordinatorTimeout())
                 .thenApply(snapshot -> {
                     TableSnapshot table = snapshot.tables().get(tableId);
                     if (table == null) {
