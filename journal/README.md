@@ -29,6 +29,7 @@ current ones. It has four kinds of entries:
 - [Safe defaults for two-phase and unlabelled loads](two-phase-defaults.md)
 - [Child tables, and other loads into several tables](child-tables.md)
 - [Work leaves slow nodes](slow-nodes.md)
+- [What the slowest requests on 240 machines waited for](slowest-requests.md)
 
 ### Input formats
 

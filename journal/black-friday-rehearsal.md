@@ -74,6 +74,6 @@ tenants, and the worst 56%. Disks kept the median host waiting for under 1% of t
 3. **Full scans starved.** One took 7 s at the median before the file load, and beside it most reached their timeout of 120 s. So the first two days were never dropped, and the disks filled.
 4. **A new day then went to eight nodes.** Placement avoided every node with less than 5% of its file system free, and only eight had more. Pushes fell to 0.4 GB/s, and had not recovered 190 s later. Any cluster that fills evenly
    passes through that state. Now a node counts as full only if it also has at most half of the median's free space. `FillingClusterTest` reproduces the eight nodes. The fix has not run on real machines.
-5. **At least two Kafka jobs paused** at some time of the run, correctly, because their brokers' retention of 64 MB per partition had passed their offsets. The events' tail is not traced.
+5. **At least two Kafka jobs paused** at some time of the run, correctly, because their brokers' retention of 64 MB per partition had passed their offsets. The events' tail was [traced later](slowest-requests.md).
 
 The run was not raised to saturation, and it lacked TLS and a whole day's groups.

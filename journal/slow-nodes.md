@@ -26,7 +26,8 @@ its running time. Heartbeats carry that to the leader, and their responses list 
 | A refusal by the slowdown | Rejected: the only busy node of an idle cluster is slow too, so a script with one URL would get errors. |
 
 The old refusal is deleted. It closed the connection during an upload, which is the likely cause of `CONNECTION_FAILED` without a fault. **A plain HTTP
-client that ignores the header keeps sending a slow node its full share,** and a node with only a slow link is no longer detected.
+client that ignores the header keeps sending a slow node its full share.** A node with only a slow link was
+not detected until [heartbeats reported that too](slowest-requests.md#a-queue-that-pacing-kept).
 
 ## Gains
 
