@@ -1,11 +1,6 @@
 package io.cinder.query.engine;
 
-import com.google.common.base.Suppliers;
-import com.google.common.collect.Lists;
-import io.cinder.core.error.CinderException;
-import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.PartitionId;
-import io.cinder.core.id.TableId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.runtime.Environment;
@@ -13,7 +8,6 @@ import io.cinder.core.runtime.WorkClass;
 import io.cinder.core.runtime.system.ThreadPriority;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
-import io.cinder.protocol.metadata.ClusterSnapshot;
 import io.cinder.protocol.metadata.MetadataClient;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.protocol.node.NodeContext;
@@ -27,22 +21,15 @@ import io.cinder.query.QuerySession;
 import io.cinder.query.QueryUsage;
 import io.cinder.query.StartedQuery;
 import io.cinder.query.SystemTable;
-import io.cinder.query.engine.QueryResolver.ResolvedQuery;
 import io.cinder.query.memory.MemoryAccount;
 import io.cinder.query.memory.QueryMemoryPool;
-import io.cinder.query.plan.JoinDistributor;
-import io.cinder.query.plan.PlanNode;
-import io.cinder.query.plan.ScanTarget;
 import io.cinder.query.routing.ScanAdmission;
 import io.cinder.query.routing.ScanRouter;
 import io.cinder.query.scan.DeleteCache;
 import io.cinder.query.scan.RemovedRowScanner;
 import io.cinder.query.scan.ScanService;
 import io.cinder.query.view.BackgroundScanner;
-import io.cinder.sql.expression.Expression.Constant;
-import io.cinder.sql.expression.ExpressionBinder;
 import io.cinder.sql.planner.LogicalPlanner;
-import io.cinder.sql.planner.ParsedQuery;
 import io.cinder.sql.planner.PlanningBudget;
 import io.cinder.sql.planner.QueryEnvironment;
 import io.cinder.sql.planner.QueryParser;
@@ -51,8 +38,6 @@ import io.cinder.sql.statement.TokenCursor;
 import io.cinder.storage.purge.RemovedRowFinder;
 import io.cinder.storage.purge.ResultFileTracker;
 import io.cinder.storage.replica.ReplicaReader;
-import io.prometheus.metrics.core.datapoints.CounterDataPoint;
-import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -63,13 +48,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/// Plans each query, takes its snapshot and starts it. Create it on the main event loop; then it is thread-safe.
+/// Admits each query, and passes it to the [QueryStarter]. Create it on the main event loop; then it is thread-safe.
 public final class DistributedQueryEngine implements QueryEngine {
     /// The higher bits of a query ID are the ID of its node.
     private static final int QUERY_COUNTER_BITS = 40;
@@ -77,21 +59,12 @@ public final class DistributedQueryEngine implements QueryEngine {
     private static final String WARM_UP_QUERY =
             "SELECT a, SUM(a), COUNT(*) FROM t WHERE a > 0 AND a IN (SELECT a FROM t) GROUP BY a ORDER BY 2 LIMIT 1";
 
-    private record BoundTemplate(
-            QueryTemplate template,
-            List<Constant> constants,
-            ExpressionBinder binder,
-            FilterTemplate.Conditions conditions) {}
-
-    private record Planned(ResolvedQuery resolved, QueryPlanner planner, PlanNode root) {}
-
     private final Environment environment;
     private final MetadataClient metadata;
     private final QueryMemoryPool memoryPool;
     private final MemoryArbiter arbiter;
     private final QueryAdmission admission;
     private final OverloadControl overloadControl;
-    private final ViewFallback viewFallback;
     private final CarrierPermits carriers;
     private final ScanRouter router;
     private final QuerySources sources;
@@ -100,12 +73,9 @@ public final class DistributedQueryEngine implements QueryEngine {
     private final BackgroundScanner backgroundScanner;
     private final PartitionRowCounter rowCounter;
     private final AtomicLong lastQueryId;
-    private final AsOfResolver asOfResolver;
+    private final QueryStarter starter;
     private final Histogram durations;
-    private final TemplateCache templates;
-    private final CounterDataPoint templateUseCount;
     private final SystemTableRegistry systemTables = new SystemTableRegistry();
-    private final PlanCache plans = new PlanCache(systemTables);
 
     /// Also starts to serve the scans of other nodes.
     public DistributedQueryEngine(
@@ -113,8 +83,6 @@ public final class DistributedQueryEngine implements QueryEngine {
         NodeContext loopNode = loop.createContext(node);
         environment = loopNode.environment();
         metadata = node.metadata();
-        asOfResolver = new AsOfResolver(node);
-        viewFallback = new ViewFallback(node, registry);
         MemoryPool share = environment.memory().getPool(MemoryShare.QUERY);
         long totalBytes = config.maxTotalMemoryBytes();
         memoryPool = new QueryMemoryPool(
@@ -145,12 +113,7 @@ public final class DistributedQueryEngine implements QueryEngine {
         backgroundScanner = new BackgroundScanner(
                 router, environment.scheduler(), node.environment().scheduler(), memoryPool);
         lastQueryId = new AtomicLong((long) node.incarnation().nodeId().value() << QUERY_COUNTER_BITS);
-        templates = new TemplateCache(environment.scheduler()::getNanoTime);
-        templateUseCount = Counter.builder()
-                .name("cinder_query_reused_plans_total")
-                .help("Queries that ran the plan of an earlier one, with other literals")
-                .withoutExemplars()
-                .register(registry);
+        starter = new QueryStarter(node, sources, admission, arbiter, registry);
         durations = Histogram.builder()
                 .name("cinder_query_duration_seconds")
                 .help("Time from planning until the result is closed")
@@ -246,11 +209,12 @@ public final class DistributedQueryEngine implements QueryEngine {
         return resources.closeOnFailure(() -> {
             admission.acquirePermit(resources, ticket.getOwner().getPriority().isLong());
             recordStart(resources);
-            BoundTemplate bound = parameters.isEmpty() && ticket.isShort() ? bindTemplate(shape, sql, session) : null;
+            QueryStarter.BoundTemplate bound =
+                    parameters.isEmpty() && ticket.isShort() ? starter.bindTemplate(shape, sql, session) : null;
             if (bound == null) {
-                return deadline.runStep(() -> planAndStart(sql, parameters, session, resources, ticket));
+                return deadline.runStep(() -> starter.planAndStart(sql, parameters, session, resources, ticket));
             }
-            StartedQuery started = startTemplate(bound, sql, session, resources, ticket);
+            StartedQuery started = starter.startTemplate(bound, sql, session, resources, ticket);
             started.getCompletion().join();
             return started.takeResult();
         });
@@ -281,7 +245,7 @@ public final class DistributedQueryEngine implements QueryEngine {
             return Optional.empty();
         }
         QueryHistory.Shape shape = QueryHistory.computeShape(sql, session);
-        BoundTemplate bound = bindTemplate(shape, sql, session);
+        QueryStarter.BoundTemplate bound = starter.bindTemplate(shape, sql, session);
         if (bound == null) {
             return Optional.empty();
         }
@@ -296,7 +260,7 @@ public final class DistributedQueryEngine implements QueryEngine {
             return Optional.empty();
         }
         recordStart(resources);
-        return Optional.of(startTemplate(bound, sql, session, resources, ticket));
+        return Optional.of(starter.startTemplate(bound, sql, session, resources, ticket));
     }
 
     private QueryResources openResources(QueryDeadline deadline, OverloadControl.Ticket ticket) {
@@ -319,197 +283,9 @@ public final class DistributedQueryEngine implements QueryEngine {
     public PlannedQuery planQuery(String sql, QuerySession session) {
         QueryDeadline deadline = startDeadline(session);
         try (MemoryAccount memory = memoryPool.openAccount("a plan")) {
-            return deadline.runStep(() -> {
-                ResolvedQuery resolved = new QueryResolver(
-                                metadata, systemTables, plans, asOfResolver, session, deadline)
-                        .resolveQuery(sql, List.of(), memory);
-                PlanNode root = new QueryPlanner(
-                                resolved, session, deadline, createBinder(session), /* readsViews= */ false)
-                        .createPlan(_ -> List.of(), /* broadcastsGroups= */ true);
-                return new PlannedQuery(root, resolved.plan().getColumnNames(resolved.query()), resolved.tables());
-            });
+            return deadline.runStep(() -> starter.planWithoutViews(sql, session, deadline, memory));
         } catch (StackOverflowError overflow) {
             throw PlanningBudget.createNestingError(overflow);
         }
-    }
-
-    private ExpressionBinder createBinder(QuerySession session) {
-        return QueryPlanner.createBinder(session, environment.wallClock());
-    }
-
-    /// Returns null unless a template serves the query. The planner then reports any error. It never blocks.
-    private @Nullable BoundTemplate bindTemplate(QueryHistory.Shape shape, String sql, QuerySession session) {
-        TemplateCache.Match match = templates.findTemplate(shape, sql, session, metadata.getCachedCatalog());
-        if (match == null) {
-            return null;
-        }
-        QueryTemplate template = match.template();
-        try {
-            session.accessCheck()
-                    .checkSelect(
-                            template.getTable().databaseName(),
-                            template.getTable().name(),
-                            null);
-        } catch (CinderException _) {
-            return null;
-        }
-        ExpressionBinder binder = createBinder(session);
-        FilterTemplate.Conditions conditions = template.bindConditions(binder, match.constants());
-        return conditions == null ? null : new BoundTemplate(template, match.constants(), binder, conditions);
-    }
-
-    private StartedQuery startTemplate(
-            BoundTemplate bound,
-            String sql,
-            QuerySession session,
-            QueryResources resources,
-            OverloadControl.Ticket ticket) {
-        QueryTemplate template = bound.template();
-        QueryDeadline deadline = resources.getDeadline();
-        var engine = new TemplateQuery.Engine() {
-            @Override
-            public RunningQuery createResult(
-                    QueryTemplate.Instance instance, ClusterSnapshot snapshot, Consumer<GatherOperator> onGather) {
-                templateUseCount.inc();
-                resources.getMemory().addBytes(QueryAdmission.BASE_QUERY_BYTES);
-                RunningQuery.Plan plan = (execution, context) -> sources.createFactory(
-                                execution, context, ticket.getOwner(), session, _ -> instance.targets(), onGather)
-                        .createOperator(instance.root());
-                Function<CinderException, RunningQuery.Plan> tablePlan = failure -> {
-                    var planner = new QueryPlanner(
-                            template.resolveQuery(bound.constants(), snapshot),
-                            session,
-                            deadline,
-                            bound.binder(),
-                            /* readsViews= */ true);
-                    // The decision depends on the rows for which this plan reads the view.
-                    var _ = planner.createPlan(/* broadcastsGroups= */ false);
-                    PlanNode root = admitTablePlan(planner, failure, resources, ticket);
-                    return (execution, context) -> sources.createFactory(
-                                    execution, context, ticket.getOwner(), session, planner::selectTablets, _ -> {})
-                            .createOperator(root);
-                };
-                return new RunningQuery(
-                        template.getColumns(),
-                        snapshot.logIndex(),
-                        List.of(plan),
-                        template.listViewIds(),
-                        tablePlan,
-                        resources,
-                        ticket,
-                        arbiter);
-            }
-
-            @Override
-            public QueryResult planQuery() {
-                return deadline.runStep(() -> {
-                    deadline.checkActive();
-                    // Otherwise each query would take two snapshots for as long as a view has a gap.
-                    templates.removeTemplate(ticket.getShape(), template);
-                    return planAndStart(sql, List.of(), session, resources, ticket);
-                });
-            }
-        };
-        var query = new TemplateQuery(
-                environment.scheduler(), template, bound.conditions(), session, resources, ticket, engine);
-        query.start(metadata);
-        return query;
-    }
-
-    private QueryResult planAndStart(
-            String sql,
-            List<? extends @Nullable Object> parameters,
-            QuerySession session,
-            QueryResources resources,
-            OverloadControl.Ticket ticket) {
-        resources.getMemory().addBytes(QueryAdmission.BASE_QUERY_BYTES);
-        Planned planned = planWithViews(sql, parameters, session, resources, ticket);
-        ResolvedQuery resolved = planned.resolved();
-        QueryPlanner planner = planned.planner();
-        PlanNode root = planned.root();
-        ParsedQuery.Mode mode = resolved.query().mode();
-        if (mode != ParsedQuery.Mode.EXPLAIN) {
-            admitPlan(planner.listTargets(root), planner.getViews().listUsedViewIds(), resources, ticket);
-        }
-        if (ticket.isShort() && parameters.isEmpty() && QueryTemplate.supportsSession(session)) {
-            planner.createTemplate(sql, root)
-                    .ifPresent(template -> templates.addTemplate(ticket.getShape(), sql, session, template));
-        }
-
-        Function<Supplier<PlanNode>, RunningQuery.Plan> createPlan = getRoot -> new StatementPlan(
-                getRoot,
-                mode,
-                planner,
-                (execution, context) -> sources.createFactory(
-                        execution, context, ticket.getOwner(), session, planner::selectTablets, _ -> {}));
-        List<RunningQuery.Plan> plans = Lists.newArrayList(createPlan.apply(() -> root));
-        if (JoinDistributor.hasBroadcastGroups(root)) {
-            plans.add(createPlan.apply(() -> planner.createPlan(/* broadcastsGroups= */ false)));
-        }
-        return new RunningQuery(
-                mode == ParsedQuery.Mode.EXECUTE ? planner.describeColumns(root) : PlanExplainer.COLUMNS,
-                resolved.snapshotIndex(),
-                plans,
-                planner.getViews().listUsedViewIds(),
-                failure -> createPlan.apply(Suppliers.ofInstance(admitTablePlan(planner, failure, resources, ticket))),
-                resources,
-                ticket,
-                arbiter);
-    }
-
-    /// Plans again, at later snapshots, while a shape that has been narrow waits for the repair of its view.
-    private Planned planWithViews(
-            String sql,
-            List<? extends @Nullable Object> parameters,
-            QuerySession session,
-            QueryResources resources,
-            OverloadControl.Ticket ticket) {
-        QueryDeadline deadline = resources.getDeadline();
-        while (true) {
-            MemoryAccount memory = resources.getMemory().openChild();
-            ResolvedQuery resolved = new QueryResolver(metadata, systemTables, plans, asOfResolver, session, deadline)
-                    .resolveQuery(sql, parameters, memory);
-            ticket.recordSnapshot();
-            var planner = new QueryPlanner(
-                    resolved,
-                    session,
-                    deadline,
-                    createBinder(session),
-                    session.values().readsMaterializedViews());
-            PlanNode root = planner.createPlan(/* broadcastsGroups= */ true);
-            long pendingRowCount = planner.getViews().getPendingRowCount();
-            if (pendingRowCount == 0
-                    || session.statementSnapshot() != null
-                    || !ticket.pauseIfNarrow(
-                            () -> viewFallback.awaitRepair(resolved.tables().values(), pendingRowCount, resources))) {
-                return new Planned(resolved, planner, root);
-            }
-            memory.close();
-        }
-    }
-
-    /// Returns the plan that replaces one whose views have failed.
-    private PlanNode admitTablePlan(
-            QueryPlanner planner, CinderException failure, QueryResources resources, OverloadControl.Ticket ticket) {
-        viewFallback.admitTableScan(planner.getViews(), failure, resources);
-        PlanNode root = planner.createTablePlan();
-        admitPlan(planner.listTargets(root), List.of(), resources, ticket);
-        return root;
-    }
-
-    private void admitPlan(
-            List<ScanTarget> targets, List<TableId> viewIds, QueryResources resources, OverloadControl.Ticket ticket) {
-        if (ticket.tryClassifyPlan(OverloadControl.isNarrow(targets, viewIds))) {
-            ticket.admitScans(targets);
-            return;
-        }
-        // When a view fails, thousands of such queries arrive. They must leave permits to those that are still narrow.
-        admission.releasePermit(resources);
-        ticket.readmit();
-        if (!resources.getDeadline().runBlocking(() -> admission.tryAcquireLongPermit(resources))) {
-            throw new CinderException(
-                    ErrorCode.OVERLOADED, "The node is busy with earlier queries that read whole tables; retry later");
-        }
-        ticket.admitScans(targets);
     }
 }
