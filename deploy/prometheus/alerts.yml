@@ -66,6 +66,17 @@ groups:
           summary: "The p99 time from push to visibility is {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#pushes-are-slow-or-refused
 
+      - alert: CinderQueriesRefused
+        expr: >-
+          sum(rate(cinder_query_admissions_total{outcome="refused"}[5m]))
+          / sum(rate(cinder_query_admissions_total[5m])) > 0.05
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of queries are refused, because the cluster is overloaded."
+          runbook: docs/runbook.md#queries-are-refused
+
       - alert: CinderViewUnreadable
         expr: sum(rate(cinder_view_unreadable_total[1m])) > 0
         for: 5m
@@ -74,6 +85,17 @@ groups:
         annotations:
           summary: Queries keep failing to read a materialized view, and are slow or refused.
           runbook: docs/runbook.md#queries-cannot-read-a-view
+
+      - alert: CinderViewUpdatesFailing
+        expr: >-
+          sum(increase(cinder_view_repairs_total{outcome="failed"}[5m])) > 0
+          or sum(increase(cinder_view_flushes_total{outcome="failed"}[5m])) > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The repairs or flushes of a materialized view keep failing."
+          runbook: docs/runbook.md#a-view-stays-incomplete
 
       - alert: CinderRoutineLoadPaused
         expr: max by (database, routine_load) (cinder_routine_load_paused) == 1
@@ -110,6 +132,26 @@ groups:
         annotations:
           summary: "A replica on {{ $labels.instance }} has {{ $value }} segments."
           runbook: docs/runbook.md#compaction-falls-behind
+
+      - alert: CinderRewritesFailing
+        expr: >-
+          sum(increase(cinder_rewrite_tasks_total{outcome="failed"}[30m])) > 0
+          unless sum(increase(cinder_rewrite_tasks_total{outcome="committed"}[30m])) > 0
+        for: 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: "Rewrites by bucket keep failing, so lookups in finished partitions ask many nodes."
+          runbook: docs/runbook.md#rewrites-fail
+
+      - alert: CinderNodeSlow
+        expr: cinder_node_slowdown > 1
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanize }} times as slow as the median node."
+          runbook: docs/runbook.md#a-node-is-slow
 
       - alert: CinderDiskAlmostFull
         expr: cinder_storage_disk_usable_bytes / cinder_storage_disk_capacity_bytes < 0.15

@@ -45,6 +45,7 @@ public final class RewriteService {
                 .labelNames("outcome")
                 .withoutExemplars()
                 .register(registry);
+        endedTasks.initLabelValues("failed");
         rewrittenRows = Counter.builder()
                 .name("cinder_rewrite_rows_total")
                 .help("Rows of the rewrites that this node has committed")

@@ -69,6 +69,7 @@ public final class ViewFlushRunner {
                 .labelNames("outcome")
                 .withoutExemplars()
                 .register(registry);
+        flushCount.initLabelValues("failed");
     }
 
     public void registerHandlers() {

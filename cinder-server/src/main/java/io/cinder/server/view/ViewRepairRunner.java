@@ -35,6 +35,7 @@ public final class ViewRepairRunner {
                 .labelNames("outcome")
                 .withoutExemplars()
                 .register(registry);
+        repairCount.initLabelValues("failed");
     }
 
     public void registerHandlers() {
