@@ -13,3 +13,11 @@ from an encoding are checked only from feature level 3.
 **Test.** `CorrectionTest.acceptsRemovalsUpToTheSizeThatLevel2Accepts`.
 
 **Cost.** None.
+
+## Second find
+
+**Found by** a check of every record that an unfinalized cluster encodes, before release 0.4.0. No release has it.
+
+The record of its own still held a `DataType`, which nested types had given a further component. Each column of a condition took one more
+byte than in 0.3.0, and the test missed that because its own record held a `DataType` too. Both now state the three components of a type.
+A [replay of logs](../upgrade-checks.md) of 0.3.0 showed the difference too: 524,291 bytes in place of 524,289.

@@ -11,6 +11,7 @@ import io.cinder.core.id.Label;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TypeKind;
 import io.cinder.protocol.correction.DeleteRows;
 import io.cinder.protocol.correction.EarlierSnapshots;
 import io.cinder.protocol.correction.FindUncountedDelete;
@@ -159,10 +160,11 @@ class CorrectionTest {
     @Test
     void acceptsRemovalsUpToTheSizeThatLevel2Accepts() {
         startAtLevel3();
+        record Level2Type(TypeKind kind, int precision, int scale) {}
         record Level2Column(
                 int id,
                 String name,
-                DataType type,
+                Level2Type type,
                 boolean nullable,
                 @Nullable String defaultValue) {}
         record Level2Predicate(List<Level2Column> columns, byte[] expression) {}
@@ -174,7 +176,14 @@ class CorrectionTest {
         RowRemoval first = Iterables.getOnlyElement(cluster.resolveRemovals(cluster.readTable(table)));
         List<Level2Column> columns = first.predicate().columns().stream()
                 .map(column -> new Level2Column(
-                        column.id(), column.name(), column.type(), column.nullable(), column.defaultValue()))
+                        column.id(),
+                        column.name(),
+                        new Level2Type(
+                                column.type().kind(),
+                                column.type().precision(),
+                                column.type().scale()),
+                        column.nullable(),
+                        column.defaultValue()))
                 .toList();
         int overheadBytes = RecordCodec.of(Level2Removal.class)
                         .encode(new Level2Removal(

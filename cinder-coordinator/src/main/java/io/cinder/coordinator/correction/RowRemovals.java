@@ -22,6 +22,7 @@ import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.DataType;
+import io.cinder.core.schema.TypeKind;
 import io.cinder.protocol.correction.DeleteRows;
 import io.cinder.protocol.correction.ReadDeletes;
 import io.cinder.protocol.membership.Feature;
@@ -29,6 +30,7 @@ import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.metadata.DeleteRange;
 import io.cinder.protocol.metadata.RowPredicate;
 import io.cinder.protocol.metadata.RowRemoval;
+import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TransactionSet;
 import java.util.HashMap;
 import java.util.List;
@@ -65,7 +67,7 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
                             column -> new MeasuredColumn(
                                     column.id(),
                                     column.name(),
-                                    column.type(),
+                                    MeasuredType.of(column.type()),
                                     column.nullable(),
                                     column.defaultValue())),
                     predicate.expression());
@@ -75,9 +77,15 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
     private record MeasuredColumn(
             int id,
             String name,
-            DataType type,
+            MeasuredType type,
             boolean nullable,
             @Nullable String defaultValue) {}
+
+    private record MeasuredType(TypeKind kind, int precision, int scale) {
+        static MeasuredType of(DataType type) {
+            return new MeasuredType(type.kind(), type.precision(), type.scale());
+        }
+    }
 
     private static final RecordCodec<Measured> CODEC = RecordCodec.of(Measured.class);
 
@@ -224,9 +232,15 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
 
     static long measureBytes(RowRemoval removal) {
         RowPredicate predicate = removal.predicate();
-        return CODEC.encode(new Measured(
-                        removal.transactions(), predicate == null ? null : MeasuredPredicate.of(predicate)))
-                .length;
+        if (predicate == null) {
+            return CODEC.encode(new Measured(removal.transactions(), null)).length;
+        }
+        long nestedFieldBytes = predicate.columns().stream()
+                .flatMap(column -> column.type().streamAllFields())
+                .mapToLong(field -> TableDefinition.computeItemBytes(field.name(), null))
+                .sum();
+        return CODEC.encode(new Measured(removal.transactions(), MeasuredPredicate.of(predicate))).length
+                + nestedFieldBytes;
     }
 
     private static void checkLimit(TableState table, String name, long value, long limit) {
