@@ -103,6 +103,10 @@ public final class SqlTransaction {
         return writes != null;
     }
 
+    boolean hasBegin() {
+        return begin != null;
+    }
+
     /// Returns whether an `INSERT` or `DELETE` must go through [#runWrite].
     boolean coversWrites() {
         return begin != null || !variables.isAutocommit();

@@ -387,6 +387,9 @@ public final class StatementContext {
     public Optional<SqlTransaction> findTransaction(Catalog catalog) {
         checkNotReadOnly();
         SqlTransaction transaction = session.getTransaction();
+        if (transaction.hasBegin()) {
+            Feature.SQL_TRANSACTIONS.checkEnabled(catalog.featureLevel());
+        }
         if (transaction.coversWrites() && Feature.SQL_TRANSACTIONS.isEnabled(catalog.featureLevel())) {
             return Optional.of(transaction);
         }
