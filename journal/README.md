@@ -137,6 +137,7 @@ current ones. It has four kinds of entries:
 - [Which thread runs the internal sockets](event-loop-sockets.md)
 - [One memory budget per process](memory-budget.md)
 - [Rolling upgrades start from feature level 3](upgrade-from-level-3.md)
+- [Checking that nothing new precedes finalizing](upgrade-checks.md)
 
 ## Runs and measurements
 

@@ -64,6 +64,19 @@ import java.util.Map;
 ///   `refusesLoads` in `Heartbeat` and `NodeStatus`; the progress and failures in `PollFileTask` and
 ///   `PollRoutineTasks`; `hasRemovedRows` in two listings; `lastRemovalIndex` in `ReadTabletSizes`.
 ///
+/// Release 0.4.0 adds these without a level. A process of 0.3.0 ignores them, and never sends them:
+///
+/// - Hints for placing and scheduling work: `taskDelayMicros`, `pushDelayMicros` and `slowNodes` of a `Heartbeat`;
+///   `priority`, `isRedirectable`, `backlog` and `isDeclined` of scans; `DeferredBegin.mayWait`; and
+/// `hasSpareCapacity`,
+///   `isInTime` and `isIdle` in `PollRoutineTasks`, without which a task counts as late.
+/// - Filters whose senders also accept the whole response: `ListRoutineLoads.jobName`, `ListRoutineTasks.jobIds`,
+///   `ReadTabletSizes.partitionKeys`, and `runningKeys` with `unchangedJobIds` in `PollRoutineTasks`.
+/// - Figures for listings: `FileLoadStatus.activity`, and the queries in `PushStatistics`.
+/// - Values that matter only to features of level 4: `CreatePartitions.tableId`, which until then is the only table of
+///   its transaction; `lastRemovalNumber` of snapshots; and `purgeIndex` and `removalDigest` of backups.
+/// - The `SegmentSection` with the bounds of columns, which follows the footer that 0.3.0 reads.
+///
 /// Three changes apply at every level, because a cluster that needs them cannot finalize: `AddStripe` has no effect
 /// with fewer nodes than replicas, stored refusals are truncated, and an oversized catalog is sent without its
 /// comments, and if necessary with `ReadResponseChunk`.

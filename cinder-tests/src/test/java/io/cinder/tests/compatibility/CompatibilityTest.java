@@ -2,8 +2,6 @@ package io.cinder.tests.compatibility;
 
 import static io.cinder.tests.compatibility.ArchivedContents.BATCH_ROW_COUNT;
 import static io.cinder.tests.compatibility.ArchivedContents.CHECKPOINTED_DATABASE;
-import static io.cinder.tests.compatibility.ArchivedContents.COMMITTED_BATCH_COUNT;
-import static io.cinder.tests.compatibility.ArchivedContents.KAFKA_RECORD_COUNT;
 import static io.cinder.tests.compatibility.ArchivedContents.LOGGED_DATABASE;
 import static io.cinder.tests.compatibility.ArchivedContents.PREPARED_BATCH_INDEX;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,22 +9,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
-import io.cinder.client.CinderClient;
-import io.cinder.client.ClientConfig;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.cluster.LocalCluster;
 import io.cinder.tools.cluster.LocalProcess;
-import io.cinder.tools.support.RemoteFileLoad;
 import io.cinder.tools.support.Waits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -46,19 +37,7 @@ class CompatibilityTest {
             new ClusterArchive(archive).restoreDirectories(cluster.getLocalCluster());
             cluster.getLocalCluster().start();
             for (String name : List.of(CHECKPOINTED_DATABASE, LOGGED_DATABASE)) {
-                var items = new ItemsTable(cluster, name, 0);
-                items.assertEveryReplicaHasBatches(COMMITTED_BATCH_COUNT);
-                IntStream.range(0, BATCH_ROW_COUNT).forEach(index -> items.assertLookupFindsRow(2 * index));
-                IntStream.range(0, COMMITTED_BATCH_COUNT).forEach(items::assertRetryIsDuplicate);
-                items.assertOtherPayloadConflicts(0);
-
-                var database = new RestoredDatabase(cluster, name);
-                database.assertUserKeepsPasswordAndGrant();
-                database.assertJobsKeepResults();
-
-                items.commitPreparedBatch(PREPARED_BATCH_INDEX);
-                items.pushBatch(PREPARED_BATCH_INDEX + 1);
-                items.assertEveryReplicaHasBatches(PREPARED_BATCH_INDEX + 2);
+                new ArchivedDatabase(cluster, name).assertContentsAreWhole();
             }
             boolean hasCorrectedDatabase = new ClusterArchive(archive).hasCorrectedDatabase();
             var corrected = new CorrectedDatabase(cluster);
@@ -172,35 +151,6 @@ class CompatibilityTest {
             }
             cluster.getClient().executeStatement(null, "ALTER SYSTEM FINALIZE UPGRADE");
             statements.forEach(sql -> cluster.getClient().executeStatement(database, sql));
-        }
-    }
-
-    private record RestoredDatabase(TestCluster cluster, String name) {
-        void assertUserKeepsPasswordAndGrant() throws SQLException {
-            String url = "jdbc:mariadb://127.0.0.1:%d/%s"
-                    .formatted(cluster.getNodes().getFirst().getMysqlPort(), name);
-            try (Connection connection = DriverManager.getConnection(url, name, ArchivedContents.USER_PASSWORD);
-                    Statement statement = connection.createStatement()) {
-                assertThat(statement.execute("SELECT id FROM items")).isTrue();
-            }
-            try (var client = new CinderClient(ClientConfig.of(
-                    cluster.getLocalCluster().getClientConfig().nodeUrls(), name, ArchivedContents.USER_PASSWORD))) {
-                assertThatThrownBy(() -> client.executeQuery(name, "SELECT id FROM events"))
-                        .hasMessageContaining("ACCESS_DENIED");
-            }
-        }
-
-        void assertJobsKeepResults() {
-            assertThat(cluster.queryRows(name, "SELECT * FROM files ORDER BY id"))
-                    .containsExactly("1|store", "2|store");
-            assertThat(new RemoteFileLoad(cluster.getClient(), name, ArchivedContents.FILE_LOAD_LABEL).fetchStatus())
-                    .map(RemoteFileLoad.Status::state)
-                    .contains("FINISHED");
-            assertThat(cluster.queryRows(name, "SELECT id FROM events"))
-                    .hasSize(KAFKA_RECORD_COUNT)
-                    .doesNotHaveDuplicates();
-            assertThat(cluster.queryRows(name, "SHOW ROUTINE LOAD FOR job").getFirst())
-                    .contains("|PAUSED|", "|{\"0\":%d}|".formatted(KAFKA_RECORD_COUNT));
         }
     }
 }

@@ -6,7 +6,6 @@ import io.cinder.client.Push;
 import io.cinder.client.PushResult;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.support.Waits;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -22,10 +21,6 @@ record CorrectedDatabase(TestCluster cluster) {
     private static final int STRIPED_ROW_COUNT = 1_500;
     private static final int STRIPED_BATCH_COUNT = 10;
     private static final List<String> REMAINING_SALES = List.of("1|a", "5|e", "6|Bern");
-
-    static Path getRepositoryDirectory(Path importDirectory) {
-        return importDirectory.resolve("repository");
-    }
 
     void writeContents() {
         cluster.getClient().executeStatement(null, "CREATE DATABASE " + NAME);
@@ -97,8 +92,8 @@ record CorrectedDatabase(TestCluster cluster) {
         Waits.waitUntil(
                 "the tablets have sizes",
                 TestCluster.TIMEOUT,
-                () -> cluster.queryRows(NAME, "SHOW TABLETS FROM striped").stream()
-                        .anyMatch(row -> !row.endsWith("|0")));
+                () -> !cluster.queryRows(NAME, "SHOW TABLETS FROM striped WHERE DataSize != 0")
+                        .isEmpty());
         IntStream.range(1, STRIPED_BATCH_COUNT).forEach(index -> pushRows("striped", "growth-" + index, rows));
         Waits.waitUntil(
                 "the partition has a second stripe",
@@ -113,8 +108,7 @@ record CorrectedDatabase(TestCluster cluster) {
 
     private void createRepository(String name) {
         executeStatement("CREATE REPOSITORY %s WITH LOCAL ON LOCATION 'file://%s'"
-                .formatted(
-                        name, getRepositoryDirectory(cluster.getLocalCluster().getImportDirectory())));
+                .formatted(name, ClusterArchive.getRepositoryDirectory(cluster.getLocalCluster())));
     }
 
     private void pushRows(String table, String label, String rows) {

@@ -1,23 +1,43 @@
 package io.cinder.tests.compatibility;
 
+import com.google.common.base.Splitter;
 import com.google.common.reflect.TypeToken;
 import io.cinder.core.codec.TypeId;
 import io.cinder.protocol.rpc.Request;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.RecordComponent;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Describes the encoded form of a type as a list of properties, all of which later releases must keep.
 final class RecordSchemas {
+    static final Path DIRECTORY = Path.of("src", "test", "resources", "schemas");
+
     private static final Set<Class<?>> CONTAINER_TYPES = Set.of(List.class, Set.class, Map.class);
 
     private RecordSchemas() {}
+
+    /// Returns the properties of each type in a file of [SchemaGenerator], by the type's binary name.
+    static Map<String, List<String>> readSchemaFile(Path file) {
+        try {
+            return Splitter.onPattern("\\n(?=\\S)")
+                    .splitToStream(Files.readString(file))
+                    .map(schema -> schema.lines().map(String::strip).toList())
+                    .collect(Collectors.toMap(List::getFirst, lines -> lines.subList(1, lines.size())));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
 
     static List<String> describeType(Class<?> type) {
         if (type.isEnum()) {

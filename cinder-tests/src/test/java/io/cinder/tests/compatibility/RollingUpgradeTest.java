@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 /// Replaces the processes of a cluster of the previous release while the clients of [Verifier] push, load files and
 /// query. A prepared transaction spans each replacement.
 @EnabledIfSystemProperty(
-        named = "cinder.previousRelease",
+        named = PreviousRelease.DIRECTORY_PROPERTY,
         matches = ".+",
         disabledReason = "The property must name the directory that bin/build-previous-release prints")
 class RollingUpgradeTest {
@@ -48,8 +49,12 @@ class RollingUpgradeTest {
     private String database;
     private int batchCount;
 
-    RollingUpgradeTest() throws IOException {
-        cluster = TestCluster.create(options -> options.nodeCount = ClusterArchive.NODE_COUNT);
+    RollingUpgradeTest(@TempDir Path agentDirectory) throws IOException {
+        Set<String> agentOptions = FormatAgent.createJvmOptions(PreviousRelease.SCHEMA_FILE, agentDirectory);
+        cluster = TestCluster.create(options -> {
+            options.nodeCount = ClusterArchive.NODE_COUNT;
+            options.jvmOptions.addAll(agentOptions);
+        });
         localCluster = cluster.getLocalCluster();
     }
 
@@ -79,6 +84,7 @@ class RollingUpgradeTest {
         steps.add(() -> assertFinalizeIsBlockedBy(nodes.getLast()));
         addReplacements(List.of(nodes.getLast()), Release.CURRENT);
 
+        steps.add(() -> PreviousRelease.assertNoUnreleasedFormatWasEncoded(localCluster));
         steps.add(this::finalizeUpgrade);
         steps.add(this::assertAllBatchesKeepLabelsAndKeys);
         steps.add(() -> assertThat(List.of(insertNote(0, 0), insertNote(0, 1)))
@@ -212,7 +218,7 @@ class RollingUpgradeTest {
 
     private String getClassPath(Release release) {
         return switch (release) {
-            case PREVIOUS -> System.getProperty("cinder.previousRelease") + "/lib/*";
+            case PREVIOUS -> PreviousRelease.getClassPath();
             case CURRENT -> System.getProperty("java.class.path");
         };
     }

@@ -2,7 +2,6 @@ package io.cinder.tests.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import io.cinder.core.codec.TypeId;
 import java.io.IOException;
@@ -10,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,17 +58,15 @@ class SchemaTest {
     record ExtendedIdentifier(long value, int epoch) {}
 
     static List<Path> listSchemaFiles() throws IOException {
-        return MoreFiles.listFiles(Path.of("src", "test", "resources", "schemas"));
+        return MoreFiles.listFiles(RecordSchemas.DIRECTORY);
     }
 
     @ParameterizedTest
     @MethodSource("listSchemaFiles")
     void keepsTheMessagesAndStoredRecordsOfARelease(Path schemaFile) throws Exception {
         List<String> violations = new ArrayList<>();
-        for (String schema : Splitter.onPattern("\\n(?=\\S)").split(Files.readString(schemaFile))) {
-            List<String> lines = schema.lines().map(String::strip).toList();
-            violations.addAll(
-                    RecordSchemas.findViolations(Class.forName(lines.getFirst()), lines.subList(1, lines.size())));
+        for (var schema : RecordSchemas.readSchemaFile(schemaFile).entrySet()) {
+            violations.addAll(RecordSchemas.findViolations(Class.forName(schema.getKey()), schema.getValue()));
         }
         assertThat(violations).isEmpty();
     }
@@ -94,6 +93,23 @@ class SchemaTest {
                 .singleElement()
                 .asString()
                 .endsWith("lost 'identifier'");
+    }
+
+    @Test
+    void findsTheUsesOfFormatsThatAReleaseLacks(@TempDir Path directory) throws IOException {
+        Path schemaFile = Files.writeString(
+                directory.resolve("schemas.txt"),
+                "%s\n  0 long start\n  1 long end\n".formatted(Appended.class.getName()));
+        List<String> names = new ArrayList<>();
+        var formats = new UnreleasedFormats(schemaFile);
+
+        formats.findUses(new Appended(1, 2, List.of(), null), names::add);
+        assertThat(names).isEmpty();
+        formats.findUses(
+                List.of(new Appended(1, 2, List.of(), State.OPEN), Map.of(State.CLOSED, new Released(1, 2))),
+                names::add);
+        assertThat(names)
+                .containsExactly("SchemaTest.Appended.state", "SchemaTest.State.CLOSED", "SchemaTest.Released");
     }
 
     private static List<String> findViolations(Class<?> releasedType, Class<?> changedType) {
