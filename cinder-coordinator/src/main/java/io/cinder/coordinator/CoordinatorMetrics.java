@@ -56,7 +56,7 @@ final class CoordinatorMetrics {
         addStateGauge(
                 "running_splits",
                 "Key tables whose buckets are being doubled",
-                state -> state.tablets().getSplittingPartitions().stream()
+                state -> state.tablets().getSplits().getSplittingPartitions().stream()
                         .filter(partition -> !partition.isDropped())
                         .count());
         addStateGauge(

@@ -5,10 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import io.cinder.coordinator.machine.RecordType;
 import io.cinder.coordinator.machine.StateStore;
 import io.cinder.coordinator.machine.StoredCounter;
@@ -21,12 +18,9 @@ import io.cinder.core.id.TabletId;
 import io.cinder.core.id.TransactionId;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.metadata.RemoteRange;
-import io.cinder.protocol.metadata.RewrittenRange;
 import io.cinder.protocol.metadata.TableDefinition;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +28,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,24 +56,15 @@ public final class TabletDirectory {
     private final List<HolderListener> holderListeners = new ArrayList<>();
     private final StoredMap<PartitionState.Stored> storedPartitions;
     private final StoredMap<TabletPlacement> storedPlacements;
-    private final StoredMap<BucketSetState.Stored> storedBucketSets;
-    private final StoredMap<SplitState> storedSplits;
     private final StoredCounter partitionIds;
     private final StoredCounter tabletIds;
     private final StoredCounter replicaIds;
-    private final Map<TabletId, TabletState> tablets = new HashMap<>();
-    private final SetMultimap<NodeId, TabletState> tabletsByNode =
-            MultimapBuilder.hashKeys().treeSetValues(TabletState.ID_ORDER).build();
-    private final Multiset<NodeId> currentReplicaCounts = HashMultiset.create();
-    private final NavigableSet<TabletState> movingTablets = new TreeSet<>(TabletState.ID_ORDER);
-    private final Set<TabletState> incomingTablets = new TreeSet<>(TabletState.ID_ORDER);
+    private final TabletIndex index = new TabletIndex();
+    private final BucketSets bucketSets;
+    private final PartitionSplits splits;
     private final Map<PartitionId, PartitionState> droppedPartitions = new TreeMap<>();
     private final Map<PartitionId, PartitionState> claimedPartitions = new TreeMap<>();
-    private final Map<PartitionId, BucketSetState> setsWithUndiscardedRanges = new TreeMap<>();
-    private final Map<PartitionId, PartitionState> splittingPartitions = new TreeMap<>();
     private final Multiset<TableId> droppedPartitionCounts = HashMultiset.create();
-
-    private int bucketTabletCount;
 
     public TabletDirectory(StateStore store, CatalogState catalog, TabletVersions versions) {
         this.store = store;
@@ -88,27 +72,35 @@ public final class TabletDirectory {
         this.versions = versions;
         storedPartitions = store.openMap(RecordType.PARTITION, PartitionState.Stored.class);
         storedPlacements = store.openMap(RecordType.TABLET_PLACEMENT, TabletPlacement.class);
-        storedBucketSets = store.openMap(RecordType.BUCKET_SET, BucketSetState.Stored.class);
-        storedSplits = store.openMap(RecordType.SPLITS, SplitState.class);
+        bucketSets = new BucketSets(store, this, index);
+        splits = new PartitionSplits(store, this, versions);
         partitionIds = store.openCounter("partitionId");
         tabletIds = store.openCounter("tabletId");
         replicaIds = store.openCounter("replicaId");
         storedPartitions.forEachValue(this::loadPartition);
     }
 
+    public BucketSets getBucketSets() {
+        return bucketSets;
+    }
+
+    public PartitionSplits getSplits() {
+        return splits;
+    }
+
     /// Returns the tablet, also while its dropped partition awaits removal.
     public Optional<TabletState> findTablet(TabletId tabletId) {
-        return Optional.ofNullable(tablets.get(tabletId));
+        return index.findTablet(tabletId);
     }
 
     /// Returns the tablets of which the node has a replica in any role.
     public Set<TabletState> getNodeTablets(NodeId nodeId) {
-        return Collections.unmodifiableSet(tabletsByNode.get(nodeId));
+        return index.getNodeTablets(nodeId);
     }
 
     /// Returns whether the node counts in the majority of any tablet, also of a dropped one.
     public boolean hasCurrentReplicas(NodeId nodeId) {
-        return currentReplicaCounts.contains(nodeId);
+        return index.hasCurrentReplicas(nodeId);
     }
 
     /// Returns the tablets of the nodes in lists that are short enough for one task. It copies each node's tablets when
@@ -117,7 +109,7 @@ public final class TabletDirectory {
         return Iterators.concat(Iterators.transform(
                 nodeIds.iterator(),
                 nodeId -> Iterators.transform(
-                        Lists.partition(List.copyOf(tabletsByNode.get(nodeId)), MAX_TABLETS_PER_TASK)
+                        Lists.partition(List.copyOf(index.getNodeTablets(nodeId)), MAX_TABLETS_PER_TASK)
                                 .iterator(),
                         slice -> new NodeTablets(nodeId, slice))));
     }
@@ -145,23 +137,18 @@ public final class TabletDirectory {
         return partitionIds.getLastId();
     }
 
-    /// Returns the number of tablets in all bucket sets.
-    public int getBucketTabletCount() {
-        return bucketTabletCount;
-    }
-
     public int getReplicaCount() {
-        return tabletsByNode.size();
+        return index.getReplicaCount();
     }
 
     /// Returns the tablets with an incoming or an outgoing replica.
     public NavigableSet<TabletState> getMovingTablets() {
-        return Collections.unmodifiableNavigableSet(movingTablets);
+        return index.getMovingTablets();
     }
 
     /// Returns the tablets with an incoming replica, which the quotas of the nodes limit.
     public Set<TabletState> getIncomingTablets() {
-        return Collections.unmodifiableSet(incomingTablets);
+        return index.getIncomingTablets();
     }
 
     public Map<PartitionId, PartitionState> getDroppedPartitions() {
@@ -176,35 +163,6 @@ public final class TabletDirectory {
         return partition;
     }
 
-    /// Gives `owner` a further, empty bucket set.
-    public BucketSetState addBucketSet(PartitionState owner, List<List<NodeId>> nodeIdsByBucket) {
-        PartitionState partition =
-                createPartition(owner.getTable(), owner.getKey(), nodeIdsByBucket, /* staged= */ false);
-        var stored = new BucketSetState.Stored(owner.getTablets().getFirst().getId(), List.of(), 0);
-        BucketSetState set = indexBucketSet(partition, stored);
-        updateBucketSet(set, stored);
-        recordLayoutChange(partition);
-        return set;
-    }
-
-    /// Makes readers take `range` from the tablets of `set`, which the running command has given its versions.
-    public void addRewrittenRange(BucketSetState set, RewrittenRange range) {
-        var committed = new BucketSetState.CommittedRange(range, store.getLogIndex(), store.getLogTimeMillis());
-        updateBucketSet(
-                set,
-                new BucketSetState.Stored(
-                        set.getStored().ownerTabletId(),
-                        Stream.concat(set.getRanges().stream(), Stream.of(committed))
-                                .toList(),
-                        set.getDiscardedCount()));
-        markDescriptorChanged(set.getOwner());
-    }
-
-    /// Records that the load tablets discard the first `rangeCount` ranges of `set`. The caller tells their holders.
-    public void discardRanges(BucketSetState set, int rangeCount) {
-        updateBucketSet(set, new BucketSetState.Stored(set.getStored().ownerTabletId(), set.getRanges(), rangeCount));
-    }
-
     /// Makes readers take the versions of `ranges` from an object store. The caller stores them.
     public void setRemoteRanges(TabletState tablet, List<RemoteRange> ranges) {
         loadRemoteRanges(tablet, ranges);
@@ -217,36 +175,7 @@ public final class TabletDirectory {
         tablet.getPartition().setRemoteRanges(tablet.getIndex(), ranges);
     }
 
-    public Collection<BucketSetState> getSetsWithUndiscardedRanges() {
-        return Collections.unmodifiableCollection(setsWithUndiscardedRanges.values());
-    }
-
-    private void updateBucketSet(BucketSetState set, BucketSetState.Stored stored) {
-        BucketSetState.Stored previous = set.getStored();
-        set.setStored(stored);
-        storedBucketSets.putValue(set.getPartition().getId().value(), stored);
-        indexRanges(set, previous.ranges().size(), previous.discardedCount());
-    }
-
-    private BucketSetState indexBucketSet(PartitionState partition, BucketSetState.Stored stored) {
-        PartitionState owner = findTablet(stored.ownerTabletId()).orElseThrow().getPartition();
-        var set = new BucketSetState(owner, partition, stored);
-        owner.addBucketSet(set);
-        bucketTabletCount += set.getTablets().size();
-        partition.getTablets().forEach(this::indexTablet);
-        indexRanges(set, 0, 0);
-        return set;
-    }
-
-    private void indexRanges(BucketSetState set, int firstRewrittenIndex, int firstDiscardedIndex) {
-        set.updateLoadTablets(firstRewrittenIndex, firstDiscardedIndex);
-        setsWithUndiscardedRanges.compute(
-                set.getPartition().getId(),
-                (_, _) -> set.getDiscardedCount() < set.getRanges().size() ? set : null);
-    }
-
-    private PartitionState createPartition(
-            TableState table, long key, List<List<NodeId>> nodeIdsByBucket, boolean staged) {
+    PartitionState createPartition(TableState table, long key, List<List<NodeId>> nodeIdsByBucket, boolean staged) {
         List<TabletPlacement> placements = allocateTablets(nodeIdsByBucket);
         var stored = new PartitionState.Stored(
                 new PartitionId(partitionIds.allocateId()),
@@ -265,63 +194,15 @@ public final class TabletDirectory {
     /// Appends an empty tablet for each bucket, and returns those.
     public List<TabletState> addStripe(PartitionState partition, List<List<NodeId>> nodeIdsByBucket) {
         List<TabletState> stripe = partition.addTablets(allocateTablets(nodeIdsByBucket));
-        stripe.forEach(this::indexTablet);
+        stripe.forEach(index::addTablet);
         partition.restartDeltas(store.getLogIndex());
         partition.setStored(partition.getStored().addStripe(stripe.getFirst().getId()));
         recordLayoutChange(partition);
         return stripe;
     }
 
-    public Collection<PartitionState> getSplittingPartitions() {
-        return Collections.unmodifiableCollection(splittingPartitions.values());
-    }
-
-    /// Doubles the tablets of a key table's partition, and returns the new ones, which have their sources' versions.
-    public List<TabletState> startSplit(PartitionState partition, List<List<NodeId>> nodeIdsByBucket) {
-        Lists.partition(nodeIdsByBucket, partition.getStored().tabletCount())
-                .forEach(stripe -> addStripe(partition, stripe));
-        updateSplits(
-                partition,
-                new SplitState(partition.getSplits().endIndexes(), store.getLogIndex(), store.getLogIndex()));
-        for (int index = 0; index < partition.getBucketCount(); index++) {
-            partition.raiseTabletVersion(index, partition.getTabletVersion(index), partition.getLastCommitIndex());
-        }
-        return partition.getSplitTargets();
-    }
-
-    /// Records that the running command has given a new tablet a version without its rows.
-    public void recordSplitCopy(PartitionState partition) {
-        SplitState splits = partition.getSplits();
-        updateSplits(partition, new SplitState(splits.endIndexes(), splits.startIndex(), store.getLogIndex()));
-    }
-
-    /// Gives each new tablet its own bucket and versions.
-    public void endSplit(PartitionState partition) {
-        versions.writeCheckpoint(partition);
-        updateSplits(
-                partition,
-                new SplitState(
-                        Stream.concat(partition.getSplits().endIndexes().stream(), Stream.of(store.getLogIndex()))
-                                .toList(),
-                        0,
-                        0));
-        partition.restartDeltas(store.getLogIndex());
-        recordLayoutChange(partition);
-        adoptBucketCount(partition);
-    }
-
-    private void updateSplits(PartitionState partition, SplitState splits) {
-        storedSplits.putValue(partition.getId().value(), splits);
-        indexSplits(partition, splits);
-    }
-
-    private void indexSplits(PartitionState partition, SplitState splits) {
-        partition.setSplits(splits);
-        splittingPartitions.compute(partition.getId(), (_, _) -> splits.isRunning() ? partition : null);
-    }
-
     /// Loaders divide rows by the schema's count, and read it again with each new version.
-    private void adoptBucketCount(PartitionState partition) {
+    void adoptBucketCount(PartitionState partition) {
         TableDefinition table = partition.getTable().getDescriptor().definition();
         if (table.schema().isKeyTable() && table.schema().bucketCount() != partition.getBucketCount()) {
             TableSchema schema =
@@ -339,14 +220,7 @@ public final class TabletDirectory {
 
     public void updatePlacement(TabletState tablet, TabletPlacement placement) {
         holderListeners.forEach(listener -> listener.beforeHoldersChange(tablet, placement));
-        TabletPlacement previous = tablet.getPlacement();
-        unindexRoles(tablet);
-        tablet.getPartition().setPlacement(tablet.getIndex(), placement, store.getLogIndex());
-        indexRoles(tablet);
-        Set<NodeId> previousIds = Set.copyOf(previous.getHolderNodeIds());
-        Set<NodeId> nodeIds = Set.copyOf(placement.getHolderNodeIds());
-        Sets.difference(previousIds, nodeIds).forEach(nodeId -> tabletsByNode.remove(nodeId, tablet));
-        Sets.difference(nodeIds, previousIds).forEach(nodeId -> tabletsByNode.put(nodeId, tablet));
+        index.replacePlacement(tablet, placement, store.getLogIndex());
         storedPlacements.putValue(tablet.getId().value(), placement);
         recordLayoutChange(tablet.getPartition());
     }
@@ -421,30 +295,26 @@ public final class TabletDirectory {
 
     /// Deletes every record of a dropped partition and of its bucket sets.
     public void deletePartition(PartitionState partition) {
-        for (BucketSetState set : partition.getBucketSets()) {
-            PartitionId id = set.getPartition().getId();
-            versions.deleteCheckpoint(set.getPartition());
-            storedPartitions.deleteValue(id.value());
-            storedBucketSets.deleteValue(id.value());
-            setsWithUndiscardedRanges.remove(id);
-            bucketTabletCount -= set.getTablets().size();
-        }
+        bucketSets.deleteSets(partition);
         for (TabletState tablet : partition.listAllTablets()) {
             holderListeners.forEach(listener -> listener.beforeHoldersChange(tablet, null));
-            unindexTablet(tablet);
+            index.removeTablet(tablet);
             storedPlacements.deleteValue(tablet.getId().value());
         }
         versions.deleteCheckpoint(partition);
-        if (!partition.getSplits().equals(SplitState.NONE)) {
-            storedSplits.deleteValue(partition.getId().value());
-            splittingPartitions.remove(partition.getId());
-        }
+        splits.deleteSplits(partition);
         claimedPartitions.remove(partition.getId());
         storedPartitions.deleteValue(partition.getId().value());
         droppedPartitions.remove(partition.getId());
         droppedPartitionCounts.remove(partition.getTable().getId());
         deleteTableIfUnused(partition.getTable());
         deleteListeners.forEach(listener -> listener.accept(partition));
+    }
+
+    /// Deletes the record of a bucket set's partition, and its versions.
+    void deleteRecord(PartitionState partition) {
+        versions.deleteCheckpoint(partition);
+        storedPartitions.deleteValue(partition.getId().value());
     }
 
     void deleteTableIfUnused(TableState table) {
@@ -509,20 +379,19 @@ public final class TabletDirectory {
         stored.addedStripeStartIds().forEach(startId -> placements.addAll(loadStripe(stored, startId.value())));
         var partition = new PartitionState(catalog.getTableIncludingDropped(stored.tableId()), stored, placements);
         if (!stored.addedStripeStartIds().isEmpty()) {
-            storedSplits.findValue(stored.id().value()).ifPresent(splits -> indexSplits(partition, splits));
+            splits.loadSplits(partition);
         }
         versions.loadCheckpoint(partition);
         if (stored.lastClaimantId() != 0) {
             claimedPartitions.put(stored.id(), partition);
         }
-        // The owner of a set has a lower ID, and so is loaded already.
-        storedBucketSets
-                .findValue(stored.id().value())
-                .ifPresentOrElse(set -> indexBucketSet(partition, set), () -> indexPartition(partition));
+        if (!bucketSets.loadSet(partition)) {
+            indexPartition(partition);
+        }
     }
 
     private void indexPartition(PartitionState partition) {
-        partition.getTablets().forEach(this::indexTablet);
+        partition.getTablets().forEach(index::addTablet);
         if (partition.isDropped()) {
             indexDroppedPartition(partition);
         } else {
@@ -533,35 +402,5 @@ public final class TabletDirectory {
     private void indexDroppedPartition(PartitionState partition) {
         droppedPartitions.put(partition.getId(), partition);
         droppedPartitionCounts.add(partition.getTable().getId());
-    }
-
-    private void indexTablet(TabletState tablet) {
-        tablets.put(tablet.getId(), tablet);
-        tablet.getPlacement().getHolders().forEach(holder -> tabletsByNode.put(holder.nodeId(), tablet));
-        indexRoles(tablet);
-    }
-
-    private void indexRoles(TabletState tablet) {
-        tablet.getPlacement().current().forEach(holder -> currentReplicaCounts.add(holder.nodeId()));
-        if (tablet.getPlacement().incoming() != null) {
-            incomingTablets.add(tablet);
-        }
-        if (tablet.getPlacement().isMoving()) {
-            movingTablets.add(tablet);
-        }
-    }
-
-    private void unindexTablet(TabletState tablet) {
-        tablets.remove(tablet.getId());
-        tablet.getPlacement().getHolders().forEach(holder -> tabletsByNode.remove(holder.nodeId(), tablet));
-        unindexRoles(tablet);
-    }
-
-    private void unindexRoles(TabletState tablet) {
-        tablet.getPlacement().current().forEach(holder -> currentReplicaCounts.remove(holder.nodeId()));
-        if (tablet.getPlacement().isMoving()) {
-            incomingTablets.remove(tablet);
-            movingTablets.remove(tablet);
-        }
     }
 }

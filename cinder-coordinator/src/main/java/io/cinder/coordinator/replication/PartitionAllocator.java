@@ -140,14 +140,15 @@ public final class PartitionAllocator {
                 .sum();
         return nodes.getNodes().size() >= replicaCount
                 && tabletCount + bucketCount <= Stripes.MAX_TABLET_COUNT
-                && (tablets.getBucketTabletCount() + bucketCount) * replicaCount <= MAX_REPLICA_COUNT / 5
+                && (tablets.getBucketSets().getBucketTabletCount() + bucketCount) * replicaCount
+                        <= MAX_REPLICA_COUNT / 5
                 && tablets.getReplicaCount() + bucketCount * replicaCount <= MAX_REPLICA_COUNT;
     }
 
     /// Requires [#canAddBucketSet].
     public void addBucketSet(PartitionState owner, int bucketCount, boolean repeatsLastSet) {
-        BucketSetState set =
-                tablets.addBucketSet(owner, createPlacer().placeBucketSet(owner, bucketCount, repeatsLastSet));
+        BucketSetState set = tablets.getBucketSets()
+                .addBucketSet(owner, createPlacer().placeBucketSet(owner, bucketCount, repeatsLastSet));
         assignReplicas(owner.getTable(), set.getTablets());
     }
 
@@ -163,7 +164,7 @@ public final class PartitionAllocator {
     public void startSplit(PartitionState partition) {
         assignReplicas(
                 partition.getTable(),
-                tablets.startSplit(partition, createPlacer().placeNextStripe(partition)));
+                tablets.getSplits().startSplit(partition, createPlacer().placeNextStripe(partition)));
     }
 
     /// Like [#createPartition], but see [PartitionState#isStaged].

@@ -34,8 +34,8 @@ public final class DiscardPlanner implements LeaderTask {
     public List<Command<?>> planCommands(long logTimeMillis) {
         List<Command<?>> commands = new ArrayList<>();
         int remainingCount = MAX_RANGES_PER_PASS;
-        for (BucketSetState set :
-                Iterables.limit(state.tablets().getSetsWithUndiscardedRanges(), TabletDirectory.MAX_TABLETS_PER_TASK)) {
+        for (BucketSetState set : Iterables.limit(
+                state.tablets().getBucketSets().getSetsWithUndiscardedRanges(), TabletDirectory.MAX_TABLETS_PER_TASK)) {
             long backupIndex = state.backups()
                     .getOldestSnapshotIndex(set.getOwner().getTable().getId());
             int count = (int) set

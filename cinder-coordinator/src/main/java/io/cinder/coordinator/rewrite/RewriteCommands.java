@@ -100,7 +100,7 @@ public record RewriteCommands(
         }
         CommitTransaction.Response response = committer.commitTransaction(command.commit());
         if (open.isPresent() && response instanceof CommitTransaction.Committed) {
-            tablets.addRewrittenRange(valid.orElseThrow(), rewrite.range());
+            tablets.getBucketSets().addRewrittenRange(valid.orElseThrow(), rewrite.range());
         }
         return response;
     }
@@ -126,7 +126,7 @@ public record RewriteCommands(
         if (rangeCount <= startIndex) {
             return;
         }
-        tablets.discardRanges(set, rangeCount);
+        tablets.getBucketSets().discardRanges(set, rangeCount);
         for (BucketSetState.CommittedRange discarded : set.getRanges().subList(startIndex, rangeCount)) {
             feed.addAssignments(
                     set.getOwner().getTablets().get(discarded.range().sourceIndex()));

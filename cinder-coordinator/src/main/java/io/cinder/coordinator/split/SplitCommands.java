@@ -94,7 +94,7 @@ public record SplitCommands(
     }
 
     private void endSplit(PartitionState partition) {
-        tablets.endSplit(partition);
+        tablets.getSplits().endSplit(partition);
         var event = new PublishEvent.TableAltered(partition.getTable().getDescriptor());
         nodes.getNodes().forEach(node -> feed.addEvent(node.getId(), event));
     }
@@ -121,7 +121,7 @@ public record SplitCommands(
 
     /// Tells the targets without a part that they have a further version to pull.
     private void announceCopies(List<TabletManifest> manifests) {
-        if (tablets.getSplittingPartitions().isEmpty()) {
+        if (tablets.getSplits().getSplittingPartitions().isEmpty()) {
             return;
         }
         Set<TabletId> writtenIds = Set.copyOf(Lists.transform(manifests, TabletManifest::tabletId));
@@ -130,7 +130,7 @@ public record SplitCommands(
                 .filter(target -> !writtenIds.contains(target.getId()))
                 .toList();
         Multimaps.asMap(Multimaps.index(targets, TabletState::getPartition)).forEach((partition, unwritten) -> {
-            tablets.recordSplitCopy(partition);
+            tablets.getSplits().recordSplitCopy(partition);
             allocator.assignReplicas(partition.getTable(), unwritten);
         });
     }

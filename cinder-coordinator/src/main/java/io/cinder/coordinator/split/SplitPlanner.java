@@ -117,7 +117,7 @@ public final class SplitPlanner implements LeaderTask {
                 .removeIf(entry -> !commands.canEnd(entry.getKey())
                         || entry.getValue().logIndex()
                                 < entry.getKey().getSplits().copyIndex());
-        for (PartitionState partition : commands.tablets().getSplittingPartitions()) {
+        for (PartitionState partition : commands.tablets().getSplits().getSplittingPartitions()) {
             if (commands.canEnd(partition)) {
                 Goal goal = goals.computeIfAbsent(
                         partition,
