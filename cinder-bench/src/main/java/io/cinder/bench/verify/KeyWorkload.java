@@ -1,6 +1,5 @@
 package io.cinder.bench.verify;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.cinder.bench.history.ChangeGenerator;
 import io.cinder.bench.history.HistoryEvent;
 import io.cinder.bench.history.HistoryEvent.KeyWrite;
@@ -140,14 +139,7 @@ final class KeyWorkload implements Workload {
                         ChangeGenerator.COLUMNS,
                         TABLE,
                         earlierSnapshot == null ? "" : "FOR VERSION AS OF " + earlierSnapshot);
-        long startNanos = System.nanoTime();
-        RawResponse response =
-                sender.apply(RawRequest.ofSql(VerifyBatch.DATABASE, sql).withReplica(replicaNumber));
-        context.recordEvent(startNanos, interval -> {
-            if (!response.hasSucceeded()) {
-                return RetryingRequests.describeFailedRead(interval, sql, response);
-            }
-            JsonNode body = response.parseJson();
+        requests.recordRead(sql, replicaNumber, sender, (interval, body) -> {
             long snapshot = earlierSnapshot == null ? body.required("snapshot").asLong() : earlierSnapshot;
             return new HistoryEvent.KeyRead(
                     interval, replicaNumber, snapshot, earlierSnapshot != null, KeyModel.formatAnswer(body));

@@ -286,14 +286,7 @@ final class ReceiptWorkload implements Workload {
         String sql = """
                 SELECT 0, batch_id, SUM(line_count), SUM(total) FROM receipts WHERE batch_id >= %d GROUP BY batch_id UNION ALL
                 SELECT 1, batch_id, COUNT(*), SUM(amount) FROM receipt_lines WHERE batch_id >= %1$d GROUP BY batch_id""".formatted(minBatchId);
-        long startNanos = System.nanoTime();
-        RawResponse response =
-                sender.apply(RawRequest.ofSql(VerifyBatch.DATABASE, sql).withReplica(replicaNumber));
-        context.recordEvent(startNanos, interval -> {
-            if (!response.hasSucceeded()) {
-                return RetryingRequests.describeFailedRead(interval, sql, response);
-            }
-            JsonNode body = response.parseJson();
+        requests.recordRead(sql, replicaNumber, sender, (interval, body) -> {
             List<Map<Long, Digest>> digests = List.of(new TreeMap<>(), new TreeMap<>());
             for (JsonNode row : body.required("rows")) {
                 digests.get(row.get(0).asInt())

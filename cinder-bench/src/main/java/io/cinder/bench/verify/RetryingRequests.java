@@ -1,5 +1,6 @@
 package io.cinder.bench.verify;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cinder.bench.history.HistoryEvent;
 import io.cinder.bench.history.Interval;
 import io.cinder.tools.support.RawRequest;
@@ -7,7 +8,9 @@ import io.cinder.tools.support.RawResponse;
 import io.cinder.tools.support.TaskGroup;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /// Runs the clients of a workload that needs the outcome of every write. Each request goes to a random node.
@@ -25,8 +28,24 @@ record RetryingRequests(VerifyContext context) {
         });
     }
 
+    /// Runs `sql` on the replicas with `replicaNumber`, and records the event that `parser` makes of its response.
+    void recordRead(
+            String sql,
+            int replicaNumber,
+            Function<RawRequest, RawResponse> sender,
+            BiFunction<Interval, JsonNode, HistoryEvent> parser) {
+        long startNanos = System.nanoTime();
+        RawResponse response =
+                sender.apply(RawRequest.ofSql(VerifyBatch.DATABASE, sql).withReplica(replicaNumber));
+        context.recordEvent(
+                startNanos,
+                interval -> response.hasSucceeded()
+                        ? parser.apply(interval, response.parseJson())
+                        : describeFailedRead(interval, sql, response));
+    }
+
     /// A fault may cause a retryable failure, and no other.
-    static HistoryEvent describeFailedRead(Interval interval, String sql, RawResponse response) {
+    private static HistoryEvent describeFailedRead(Interval interval, String sql, RawResponse response) {
         return response.allowsRetry()
                 ? new HistoryEvent.FailedRead(interval, "any", sql, response.body())
                 : new HistoryEvent.Stall(interval, sql + " failed: " + response.body());

@@ -21,8 +21,6 @@ import io.cinder.protocol.audit.AuditEntry;
 import io.cinder.protocol.audit.BeginAudit;
 import io.cinder.protocol.audit.FinishAudit;
 import io.cinder.protocol.audit.ScanAuditLog;
-import io.cinder.protocol.correction.EarlierSnapshots;
-import io.cinder.protocol.correction.SnapshotPoint;
 import io.cinder.protocol.ddl.AlterColumns;
 import io.cinder.protocol.ddl.DdlCommand;
 import io.cinder.protocol.ddl.DropTable;
@@ -310,15 +308,11 @@ final class CatalogClient {
 
     private static CompletableFuture<Observation> readTable(
             NodeServices node, TableId tableId, @Nullable Observation earlier, int replicaNumber) {
-        var history = new EarlierSnapshots(node.context().coordinator(), TableRead.STEP_TIMEOUT);
-        return node.context()
-                .metadata()
-                .takeSnapshot(List.of(tableId), TableRead.STEP_TIMEOUT)
-                .thenApply(snapshot -> Optional.ofNullable(snapshot.tables().get(tableId))
-                        .orElseThrow(() -> new CinderException(ErrorCode.TABLE_NOT_FOUND, "The table is dropped")))
-                .thenCompose(current -> earlier == null
-                        ? CompletableFuture.completedFuture(current)
-                        : history.readSnapshot(current, new SnapshotPoint.AtIndex(earlier.logIndex())))
+        return RoutedScan.takeSnapshot(
+                        node,
+                        tableId,
+                        earlier == null ? null : earlier.logIndex(),
+                        () -> new CinderException(ErrorCode.TABLE_NOT_FOUND, "The table is dropped"))
                 .thenCompose(snapshot -> RoutedScan.scanTable(node, snapshot, replicaNumber)
                         .thenApply(rows -> new Observation(snapshot.logIndex(), ImmutableMultiset.copyOf(rows))));
     }

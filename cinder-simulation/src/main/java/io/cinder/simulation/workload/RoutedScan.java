@@ -2,10 +2,14 @@ package io.cinder.simulation.workload;
 
 import io.cinder.core.batch.BatchCodec;
 import io.cinder.core.batch.ColumnBatch;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.id.TableId;
 import io.cinder.core.memory.MemoryPool;
 import io.cinder.core.memory.MemoryShare;
 import io.cinder.core.schema.Column;
 import io.cinder.core.schema.TableSchema;
+import io.cinder.protocol.correction.EarlierSnapshots;
+import io.cinder.protocol.correction.SnapshotPoint;
 import io.cinder.protocol.metadata.TableSnapshot;
 import io.cinder.query.CpuMeter;
 import io.cinder.query.memory.QueryMemoryPool;
@@ -16,7 +20,9 @@ import io.cinder.server.NodeServices;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// Reads all rows of a table snapshot as a query does, with replica selection, hedging and retries.
@@ -24,6 +30,25 @@ final class RoutedScan {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private RoutedScan() {}
+
+    /// Returns the current snapshot of a table, or the one at `earlierLogIndex`.
+    ///
+    /// @param missingTableError supplies the failure if the table is dropped
+    static CompletableFuture<TableSnapshot> takeSnapshot(
+            NodeServices node,
+            TableId tableId,
+            @Nullable Long earlierLogIndex,
+            Supplier<CinderException> missingTableError) {
+        var history = new EarlierSnapshots(node.context().coordinator(), TableRead.STEP_TIMEOUT);
+        return node.context()
+                .metadata()
+                .takeSnapshot(List.of(tableId), TableRead.STEP_TIMEOUT)
+                .thenApply(snapshot ->
+                        Optional.ofNullable(snapshot.tables().get(tableId)).orElseThrow(missingTableError))
+                .thenCompose(current -> earlierLogIndex == null
+                        ? CompletableFuture.completedFuture(current)
+                        : history.readSnapshot(current, new SnapshotPoint.AtIndex(earlierLogIndex)));
+    }
 
     /// Runs on the event loop of the query's node.
     static CompletableFuture<List<Payload.Row>> scanTable(

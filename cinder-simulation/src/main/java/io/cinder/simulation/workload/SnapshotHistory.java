@@ -6,14 +6,11 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TableId;
 import io.cinder.core.runtime.Futures;
-import io.cinder.protocol.correction.EarlierSnapshots;
-import io.cinder.protocol.correction.SnapshotPoint;
 import io.cinder.server.NodeServices;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -98,15 +95,11 @@ final class SnapshotHistory {
 
     private CompletableFuture<Observation> readSnapshot(
             NodeServices node, TableId tableId, @Nullable Observation earlier, int replicaNumber) {
-        var history = new EarlierSnapshots(node.context().coordinator(), TableRead.STEP_TIMEOUT);
-        return node.context()
-                .metadata()
-                .takeSnapshot(List.of(tableId), TableRead.STEP_TIMEOUT)
-                .thenApply(snapshot -> Optional.ofNullable(snapshot.tables().get(tableId))
-                        .orElseThrow(() -> new CinderException(ErrorCode.TIMEOUT, "The read outlasted its table")))
-                .thenCompose(current -> earlier == null
-                        ? CompletableFuture.completedFuture(current)
-                        : history.readSnapshot(current, new SnapshotPoint.AtIndex(earlier.logIndex())))
+        return RoutedScan.takeSnapshot(
+                        node,
+                        tableId,
+                        earlier == null ? null : earlier.logIndex(),
+                        () -> new CinderException(ErrorCode.TIMEOUT, "The read outlasted its table"))
                 .thenCompose(snapshot -> RoutedScan.scanTable(node, snapshot, replicaNumber)
                         .thenApply(
                                 rows -> new Observation(tableId, snapshot.logIndex(), ImmutableMultiset.copyOf(rows))));

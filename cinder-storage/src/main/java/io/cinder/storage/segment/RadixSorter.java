@@ -79,7 +79,16 @@ final class RadixSorter {
     private void sortByDigit(int count, int shift, int digitBits, int firstCounter) {
         long[] source = packed;
         long[] target = spare;
-        int[] offsets = digitOffsets;
+        scatterByDigit(source, count, shift, digitBits, digitOffsets, firstCounter, target);
+        packed = target;
+        spare = source;
+    }
+
+    /// Copies the first `count` words of `source` to `target`, in the stable order of one digit.
+    ///
+    /// @param offsets has the count of each digit value from `firstCounter` on. Its first entries are overwritten.
+    static void scatterByDigit(
+            long[] source, int count, int shift, int digitBits, int[] offsets, int firstCounter, long[] target) {
         int mask = (1 << digitBits) - 1;
         int offset = 0;
         for (int digit = 0; digit <= mask; digit++) {
@@ -91,8 +100,6 @@ final class RadixSorter {
             long word = source[index];
             target[offsets[(int) (word >>> shift) & mask]++] = word;
         }
-        packed = target;
-        spare = source;
     }
 
     private void permutePairs(long[] keys, int[] items, int from, int count, int positionBits) {

@@ -101,18 +101,7 @@ final class RowRadixSorter {
     }
 
     private void sortByDigit(long[] source, int count, int shift, int digitBits, int firstCounter, long[] target) {
-        int[] offsets = counts;
-        int mask = (1 << digitBits) - 1;
-        int offset = 0;
-        for (int digit = 0; digit <= mask; digit++) {
-            int digitCount = offsets[firstCounter + digit];
-            offsets[digit] = offset;
-            offset += digitCount;
-        }
-        for (int index = 0; index < count; index++) {
-            long word = source[index];
-            target[offsets[(int) (word >>> shift) & mask]++] = word;
-        }
+        RadixSorter.scatterByDigit(source, count, shift, digitBits, counts, firstCounter, target);
     }
 
     /// Only a run with a descent needs sorting, and looking for those mispredicts less than visiting every run.
