@@ -19,8 +19,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /// Concurrent writers of upserts, partial updates and deletes for a few keys, one client that reverts their loads, and
-/// readers of all
-/// rows on every replica, at current and earlier snapshots.
+/// readers of all rows on every replica, at current and earlier snapshots.
 ///
 /// The model needs the outcome of every write, so a write is retried until it succeeds, also after the run has ended.
 final class KeyWorkload implements Workload {

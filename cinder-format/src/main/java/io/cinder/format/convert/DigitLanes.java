@@ -59,8 +59,7 @@ final class DigitLanes {
     }
 
     /// Moves the upper half of each word of `target` to its lower half, stores a number in the upper half, and returns
-    /// a
-    /// bit for each lane that failed.
+    /// a bit for each lane that failed.
     ///
     /// The loop has no branch on the input, because after a deoptimization each vector operation allocates.
     int convertRows(FieldBlock rows, long[] target) {

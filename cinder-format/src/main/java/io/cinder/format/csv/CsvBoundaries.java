@@ -8,35 +8,7 @@ import java.util.stream.IntStream;
 
 /// Finds record boundaries without locating fields.
 public final class CsvBoundaries {
-    /// Gets the range of a record, with its line delimiter.
-    public interface RecordConsumer {
-        void acceptRecord(int start, int end);
-    }
-
     private CsvBoundaries() {}
-
-    /// Visits the whole records before `end`, and returns the offset after them. A record with a quoting error ends
-    /// with its first line, so that a stray quote in a title encloses no rows.
-    ///
-    /// @param isLast whether the input ends at `end`
-    public static int forEachRecord(CsvSyntax syntax, byte[] buffer, int end, boolean isLast, RecordConsumer consumer) {
-        var cursor = new CsvCursor(syntax);
-        int start = 0;
-        while (start < end) {
-            cursor.setInput(buffer, start, end);
-            if (cursor.skipRecord() == CsvCursor.Terminator.END_OF_INPUT && !isLast) {
-                break;
-            }
-            int lineEnd = cursor.getQuoteError() == null
-                    ? ByteSearch.NOT_FOUND
-                    : ByteSearch.findFirst(buffer, start, cursor.getPosition(), syntax.lineDelimiter());
-            int recordEnd =
-                    lineEnd == ByteSearch.NOT_FOUND ? cursor.getPosition() : lineEnd + syntax.lineDelimiter().length;
-            consumer.acceptRecord(start, recordEnd);
-            start = recordEnd;
-        }
-        return start;
-    }
 
     /// Returns the offset after the last line delimiter that ends a record, or `start`, which begins a record.
     public static int findLastBoundary(CsvSyntax syntax, byte[] buffer, int start, int end) {

@@ -180,10 +180,6 @@ public final class TaskWorkspace {
         return !hasUnknownState && buffer.length <= 4L * chunkBytes;
     }
 
-    byte[] getBuffer() {
-        return buffer;
-    }
-
     /// Returns the buffer, with its contents, and with room for `inputBytes` and the parser's padding.
     byte[] ensureCapacity(int inputBytes) {
         int sizeBytes = INPUT_OFFSET + inputBytes + InputChunk.PADDING_BYTES;
