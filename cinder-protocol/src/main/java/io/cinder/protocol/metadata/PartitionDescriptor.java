@@ -20,11 +20,6 @@ public record PartitionDescriptor(
         int bucketCount,
         @Nullable ViewCoverage viewCoverage,
         List<BucketSet> bucketSets) {
-    public PartitionDescriptor {
-        // A coordinator of 0.1.0 sends no count, and has no further stripes.
-        bucketCount = bucketCount == 0 ? tablets.size() : bucketCount;
-    }
-
     /// Describes a partition with one stripe.
     public PartitionDescriptor(PartitionId id, long key, List<TabletDescriptor> tablets) {
         this(id, key, tablets, tablets.size());

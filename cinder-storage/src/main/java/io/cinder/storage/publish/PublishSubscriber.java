@@ -276,8 +276,7 @@ public final class PublishSubscriber {
 
     private void applyEvents(Address source, PollPublishes.Events response) {
         if (response.throughIndex() <= appliedIndex) {
-
-            // The source may be cut off from its leader, and a leader of release 0.1.0 reports no event index.
+            // The source may be cut off from its leader.
             List<Address> addresses = context.coordinator().getCoordinatorAddresses();
             pollCoordinator(addresses.get((addresses.indexOf(source) + 1) % addresses.size()));
             return;
