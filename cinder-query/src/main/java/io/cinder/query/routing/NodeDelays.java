@@ -23,8 +23,7 @@ import java.util.SplittableRandom;
 ///
 /// Among hundreds of nodes, each asks a replica only every few seconds. A suspicion has expired by then, but a slow
 /// machine stays slow for minutes, so delays are remembered longer. [SlowNodes] warns before the first request, but
-/// only
-/// of nodes that take part in loads.
+/// only of nodes that take part in loads.
 final class NodeDelays {
     /// An estimate shrinks by the factor e in this time, so an avoided node is tried again.
     private static final double DECAY_NANOS = (double) SlowNodePolicy.WARM_UP_DURATION.toNanos();

@@ -14,8 +14,7 @@ import java.util.List;
 ///
 /// @param nodeCount the nodes that may answer
 /// @param isNarrow whether the scan is short and has one tablet
-/// @param isReducer whether the scan is that of a reducer. It gets no hedge, which would repeat the scans of all
-/// tablets.
+/// @param isReducer whether the scan is that of a reducer. It gets no hedge, which would repeat all scans.
 record ScanLayout(List<ScanTablet> tablets, int nodeCount, boolean isNarrow, boolean isReducer) {
     /// Several times this work on one node still adds no noticeable latency.
     private static final long MAX_LOOKUP_NANOS = SlowNodePolicy.TOLERATED_DELAY.toNanos() / 8;

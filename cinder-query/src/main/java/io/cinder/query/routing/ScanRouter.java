@@ -148,8 +148,7 @@ public final class ScanRouter {
     }
 
     /// Returns a node for one of the concurrent reducers of a query, and others that can replace it. Any thread may
-    /// call
-    /// this.
+    /// call this.
     public ScanTarget chooseReducer(TableId tableId, ScanOwner owner, int slotIndex) {
         List<NodeId> nodeIds = metadata.getCachedNodes().stream()
                 .map(NodeDescriptor::getId)

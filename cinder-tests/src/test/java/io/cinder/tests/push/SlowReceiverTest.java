@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class SlowReceiverTest {
     private static final int ROW_COUNT = 20_000;
-    private static final int SLOW_PUSH_COUNT = 4;
+    private static final int PUSH_COUNT = 4;
     private static final String BODY = ("x".repeat(99) + "\n").repeat(ROW_COUNT);
 
     @Test
@@ -38,17 +38,17 @@ class SlowReceiverTest {
             // The other nodes learn of it with a later heartbeat.
             Waits.waitUntil("the node with slow uploads is named", TestCluster.TIMEOUT, () -> {
                 Stream.generate(createPush)
-                        .limit(SLOW_PUSH_COUNT)
+                        .limit(PUSH_COUNT)
                         .map(push ->
                                 CompletableFuture.runAsync(() -> sendSlowly(cluster, push), Thread::startVirtualThread))
                         .toList()
                         .forEach(CompletableFuture::join);
                 return isAvoided.getAsBoolean();
             });
-            Waits.waitUntil("a quick upload ends that", TestCluster.TIMEOUT, () -> {
+            for (int index = 0; index < PUSH_COUNT; index++) {
                 cluster.sendRequest(0, createPush.get()).requireSuccess("A quick push");
-                return !isAvoided.getAsBoolean();
-            });
+            }
+            Waits.waitUntil("the quick uploads end that", TestCluster.TIMEOUT, () -> !isAvoided.getAsBoolean());
 
             assertThat(cluster.queryRows(database, "SELECT COUNT(*) FROM notes"))
                     .containsExactly(String.valueOf(pushCount.get() * ROW_COUNT));
