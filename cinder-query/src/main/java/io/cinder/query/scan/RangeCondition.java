@@ -11,6 +11,7 @@ import io.cinder.query.plan.PlanNode;
 import io.cinder.sql.expression.Comparison;
 import io.cinder.sql.expression.Expression;
 import io.cinder.sql.expression.TypeRules;
+import io.cinder.storage.segment.ColumnBounds;
 import io.cinder.storage.segment.ColumnChunk;
 import java.util.BitSet;
 import java.util.List;
@@ -57,6 +58,11 @@ record RangeCondition(int columnIndex, long lower, long upper) {
                 blocks.clear(block);
             }
         }
+    }
+
+    /// Returns true if `bounds` prove the condition for every row.
+    boolean coversBounds(@Nullable ColumnBounds bounds) {
+        return bounds != null && !bounds.hasNull() && lower <= bounds.min() && bounds.max() <= upper;
     }
 
     /// Returns true if the statistics prove the condition for every row of the blocks.

@@ -102,6 +102,10 @@ final class RowGroupReader {
         undecidedConditions.clear();
         for (RangeCondition condition : rangeConditions) {
             Column column = columns.get(condition.columnIndex());
+            // A condition on the partition usually holds for the whole segment.
+            if (condition.coversBounds(segment.getSegment().findBounds(column.id()))) {
+                continue;
+            }
             // The only row group of a small segment spans nearly all keys.
             if (segment.getRowGroupCount() > 1
                     && segment.isOutsideBounds(rowGroup.index(), column, condition, chunkMemory)) {
