@@ -12,8 +12,12 @@ public enum WorkClass {
     DISK_LOAD,
     /// Like `BACKLOG`, for such tasks.
     DISK_BACKLOG,
-    /// Scans, and the repair reads on which a query waits.
+    /// Short scans, and the repair reads on which a query waits.
     QUERY,
+    /// The scans of materialized views. They wait for the locks of their buffers, which must not stop other scans.
+    VIEW_QUERY,
+    /// Long scans of tables. They have the priority of `BULK`, but no limit.
+    LONG_QUERY,
     /// The merges for which loads may come to wait, scrub and checkpoints.
     BACKGROUND,
     /// The short steps that copy segments between nodes, or flush a view. Behind a merge, they would exceed their

@@ -8,6 +8,7 @@ import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Futures;
+import io.cinder.core.runtime.WorkClass;
 import io.cinder.query.CpuMeter;
 import io.cinder.query.QueryUsage;
 import io.cinder.query.memory.MemoryAccount;
@@ -249,7 +250,11 @@ final class ScanExecution {
     }
 
     private boolean hasIdleThread() {
-        return workers.hasIdleThread(requireNonNull(rowGroups).listWorkers());
+        return workers.hasIdleThread(requireNonNull(rowGroups).listWorkers(), selectWorkClass());
+    }
+
+    private WorkClass selectWorkClass() {
+        return ScanWorkers.selectWorkClass(request, getUsage().cpuNanos());
     }
 
     private void cancelDoubling() {
@@ -305,7 +310,12 @@ final class ScanExecution {
                 isPreempted -> cpuMeter.measureWork(() -> task.readBatches(sliceBytes, isPreempted)),
                 new CompletableFuture<>());
         run.cancelSlice = workers.submitSlice(
-                task.getWorkers(), request.getPriority(), getUsage().cpuNanos(), tasks.size(), work);
+                task.getWorkers(),
+                selectWorkClass(),
+                request.getPriority(),
+                getUsage().cpuNanos(),
+                tasks.size(),
+                work);
         var _ = work.result().whenComplete((batches, failure) -> {
             if (failure != null || isClosed) {
                 run.result.completeExceptionally(failure != null ? failure : createClosedFailure());

@@ -13,7 +13,16 @@ public record ScanPriority(String user, long expectedNanos, long startEpochMicro
     /// A query is *short* if it uses each node for less than this.
     public static final long MAX_SHORT_NANOS = Duration.ofMillis(50).toNanos();
 
+    /// A scan that was expected to be short becomes long after this time. The margin keeps it from doing so on only
+    /// the slower nodes.
+    private static final long DEMOTION_NANOS = 4 * MAX_SHORT_NANOS;
+
     public boolean isLong() {
         return expectedNanos > MAX_SHORT_NANOS;
+    }
+
+    /// Returns whether a scan that has used a thread for `usedNanos` counts as long.
+    boolean isLongAfter(long usedNanos) {
+        return isLong() || usedNanos > DEMOTION_NANOS;
     }
 }

@@ -8,7 +8,7 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/// The time slices that wait for the threads of one disk, in weighted fair order. Thread-safe.
+/// The time slices that wait for one pool of threads, in weighted fair order. Thread-safe.
 ///
 /// Each user has two *flows*: short scans and long ones. The flow that has had the least weighted time runs next. Long
 /// scans take turns. Short ones run in the order in which their queries began, so all nodes finish a query at about
@@ -16,10 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class ScanQueue {
     /// Beside any number of long scans, a user's short ones keep 90% of that user's time.
     private static final int SHORT_WEIGHT = 9;
-
-    /// A scan that was expected to be short becomes long after this time. The margin keeps it from doing so on only
-    /// the slower nodes.
-    private static final long DEMOTION_NANOS = 4 * ScanPriority.MAX_SHORT_NANOS;
 
     /// A short scan lets others overtake it for this multiple of its expected time.
     private static final int OVERTAKING_FACTOR = 10;
@@ -84,7 +80,7 @@ final class ScanQueue {
     /// @param usedNanos the time of the earlier slices of the scan
     /// @param taskCount the tasks that share the rest of the scan
     synchronized Slice addSlice(ScanPriority priority, long usedNanos, int taskCount, SliceWork<?> work) {
-        boolean isLong = priority.isLong() || usedNanos > DEMOTION_NANOS;
+        boolean isLong = priority.isLongAfter(usedNanos);
         Flow flow = flows.computeIfAbsent(new FlowKey(priority.user(), isLong), Flow::new);
         // An idle flow saves no time for later.
         flow.virtualNanos = Math.max(flow.virtualNanos, virtualNanos);

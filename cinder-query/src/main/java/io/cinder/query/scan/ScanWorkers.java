@@ -11,6 +11,9 @@ import java.util.function.BooleanSupplier;
 
 /// Runs the time slices of all scans in the order of their [ScanQueue]s. Event loop, but any thread may read backlogs.
 ///
+/// Each disk has three pools, each with its own queue: for scans of views, and for short and long scans of tables. The
+/// operating system divides the processors among them, so none waits for a thread that another one holds.
+///
 /// A thread chooses its slice when it becomes free, so no thread waits for the event loop.
 final class ScanWorkers {
     private final Scheduler scheduler;
@@ -20,7 +23,7 @@ final class ScanWorkers {
     /// A list, because the order of a hash map would differ between runs of a simulation.
     private final List<DiskQueue> disks = new CopyOnWriteArrayList<>();
 
-    private record DiskQueue(Workers workers, ScanQueue queue) {}
+    private record DiskQueue(Workers workers, WorkClass workClass, ScanQueue queue) {}
 
     ScanWorkers(Environment environment, ScanConfig config) {
         scheduler = environment.scheduler();
@@ -37,10 +40,19 @@ final class ScanWorkers {
         return workers;
     }
 
+    /// @param usedNanos the time of the earlier slices of the scan
+    static WorkClass selectWorkClass(ScanRequest.Start request, long usedNanos) {
+        if (request.tablets().stream().anyMatch(tablet -> tablet.viewSnapshot() != null)) {
+            return WorkClass.VIEW_QUERY;
+        }
+        return request.getPriority().isLongAfter(usedNanos) ? WorkClass.LONG_QUERY : WorkClass.QUERY;
+    }
+
     /// Counts only the tasks in `scanWorkers`, because those of another disk may be blocked.
-    boolean hasIdleThread(List<Workers> scanWorkers) {
+    boolean hasIdleThread(List<Workers> scanWorkers, WorkClass workClass) {
         return scanWorkers.stream()
-                        .mapToInt(diskWorkers -> getQueue(diskWorkers).getSliceCount())
+                        .mapToInt(
+                                diskWorkers -> getQueue(diskWorkers, workClass).getSliceCount())
                         .sum()
                 < getThreadCount();
     }
@@ -53,7 +65,7 @@ final class ScanWorkers {
         return backlog;
     }
 
-    /// Returns the time that the busiest disk's threads need for the waiting scans of all users.
+    /// Returns the time that the busiest pool's threads need for the waiting scans of all users.
     long getQueuedNanos() {
         return disks.stream()
                 .mapToLong(disk -> disk.queue().getQueuedNanos())
@@ -64,11 +76,16 @@ final class ScanWorkers {
     /// Queues `work` as [ScanQueue#addSlice] does. Returns a function that removes it, or is false if it has
     /// started.
     BooleanSupplier submitSlice(
-            Workers diskWorkers, ScanPriority priority, long usedNanos, int taskCount, SliceWork<?> work) {
-        ScanQueue queue = getQueue(diskWorkers);
+            Workers diskWorkers,
+            WorkClass workClass,
+            ScanPriority priority,
+            long usedNanos,
+            int taskCount,
+            SliceWork<?> work) {
+        ScanQueue queue = getQueue(diskWorkers, workClass);
         ScanQueue.Slice slice = queue.addSlice(priority, usedNanos, taskCount, work);
         Futures.addCallback(
-                diskWorkers.submit(WorkClass.QUERY, scheduler, () -> runNextSlice(queue)),
+                diskWorkers.submit(workClass, scheduler, () -> runNextSlice(queue)),
                 scheduler,
                 Runnable::run,
                 failure -> {
@@ -89,13 +106,14 @@ final class ScanWorkers {
         return completion;
     }
 
-    private ScanQueue getQueue(Workers diskWorkers) {
+    private ScanQueue getQueue(Workers diskWorkers, WorkClass workClass) {
         for (DiskQueue disk : disks) {
-            if (disk.workers().equals(diskWorkers)) {
+            if (disk.workers().equals(diskWorkers) && disk.workClass() == workClass) {
                 return disk.queue();
             }
         }
-        disks.add(new DiskQueue(diskWorkers, new ScanQueue(scheduler::getNanoTime, getThreadCount(), minShortNanos)));
+        disks.add(new DiskQueue(
+                diskWorkers, workClass, new ScanQueue(scheduler::getNanoTime, getThreadCount(), minShortNanos)));
         return disks.getLast().queue();
     }
 }

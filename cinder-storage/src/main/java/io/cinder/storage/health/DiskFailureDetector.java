@@ -214,7 +214,10 @@ public final class DiskFailureDetector {
                 replicas.maskUnavailableRowsets(replicas.getReplicas());
                 // The disk can also block backups, and scans of the replicas that it shares with another disk.
                 sharedWorkers.replaceThreads(WorkClass.BULK);
-                probes.forEach(other -> other.disk.getEnvironment().workers().replaceThreads(WorkClass.QUERY));
+                for (WorkClass workClass : List.of(WorkClass.QUERY, WorkClass.VIEW_QUERY, WorkClass.LONG_QUERY)) {
+                    probes.forEach(
+                            other -> other.disk.getEnvironment().workers().replaceThreads(workClass));
+                }
             }
             case FAILED -> {
                 LOG.warn("disk={} works again", disk.getName());

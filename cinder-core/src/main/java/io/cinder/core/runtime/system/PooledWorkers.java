@@ -15,9 +15,11 @@ import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,6 +47,10 @@ public final class PooledWorkers implements Workers, AutoCloseable {
 
     /// The threads that a pool can have beside its own, per processor.
     private static final int MAX_DETACHED_TASKS_PER_PROCESSOR = 16;
+
+    /// Their tasks start the pacing of other work.
+    private static final Set<WorkClass> CLIENT_CLASSES = EnumSet.of(
+            WorkClass.LOAD, WorkClass.DISK_LOAD, WorkClass.QUERY, WorkClass.VIEW_QUERY, WorkClass.LONG_QUERY);
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -114,7 +120,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
     @Override
     public <T extends @Nullable Object> CompletableFuture<T> submit(
             WorkClass workClass, Scheduler scheduler, Callable<T> task) {
-        if (workClass == WorkClass.LOAD || workClass == WorkClass.DISK_LOAD || workClass == WorkClass.QUERY) {
+        if (CLIENT_CLASSES.contains(workClass)) {
             bulkPacer.recordClientTask();
             backlogPacer.recordClientTask();
         }
@@ -153,7 +159,7 @@ public final class PooledWorkers implements Workers, AutoCloseable {
             case KEY_INDEX -> Math.max(KEY_INDEX_THREAD_COUNT, processorCount);
             case VIEW -> 1;
             case REMOTE_IO -> REMOTE_IO_THREAD_COUNT;
-            case LOAD, DISK_LOAD, QUERY, BULK -> Math.max(2, processorCount);
+            case LOAD, DISK_LOAD, QUERY, VIEW_QUERY, LONG_QUERY, BULK -> Math.max(2, processorCount);
             // Half of the processors stay free for the work on which a client waits.
             case BACKLOG, DISK_BACKLOG, BACKGROUND, COPY, BULK_IO -> Math.max(2, processorCount / 2);
         };
@@ -249,8 +255,9 @@ public final class PooledWorkers implements Workers, AutoCloseable {
         ThreadFactory threads = Thread.ofPlatform().daemon().name(namePrefix, 1).factory();
         int niceIncrement = switch (workClass) {
             case LOG_IO, LOAD, DISK_LOAD, VIEW -> 0;
-            case BACKLOG, DISK_BACKLOG, BULK -> ThreadPriority.BULK_NICE_INCREMENT;
-            case QUERY, BACKGROUND, COPY, KEY_INDEX, BULK_IO, REMOTE_IO -> ThreadPriority.QUERY_NICE_INCREMENT;
+            case BACKLOG, DISK_BACKLOG, LONG_QUERY, BULK -> ThreadPriority.BULK_NICE_INCREMENT;
+            case QUERY, VIEW_QUERY, BACKGROUND, COPY, KEY_INDEX, BULK_IO, REMOTE_IO ->
+                ThreadPriority.QUERY_NICE_INCREMENT;
         };
         if (niceIncrement == 0) {
             return threads;
