@@ -38,8 +38,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// The TLS contexts of the newest usable version of a process's certificate, key and authority files. A connection
-/// keeps
-/// the context with which it was opened. Thread-safe.
+/// keeps the context with which it was opened. Thread-safe.
 public final class TlsFiles implements TransportConfig.Tls {
     private static final Logger LOG = LoggerFactory.getLogger(TlsFiles.class);
 
@@ -59,6 +58,7 @@ public final class TlsFiles implements TransportConfig.Tls {
             SslContext server,
             SslContext acceptor,
             SslContext client,
+            X509Certificate certificate,
             X509Certificate firstExpiring) {
         Instant getExpiryTime() {
             return firstExpiring.getNotAfter().toInstant();
@@ -90,6 +90,9 @@ public final class TlsFiles implements TransportConfig.Tls {
 
     /// Null if the files were unreadable.
     private @Nullable HashCode lastFilesHash;
+
+    /// The start of the validity of a certificate that was installed before it.
+    private Instant deferredReloadTime = Instant.MAX;
 
     TlsFiles(File certificateFile, File keyFile, File authorityFile) throws IOException {
         this.certificateFile = certificateFile;
@@ -149,16 +152,34 @@ public final class TlsFiles implements TransportConfig.Tls {
 
     private void reloadIfChanged() {
         HashCode filesHash = hashFiles();
-        if (Objects.equals(filesHash, lastFilesHash)) {
+        if (Objects.equals(filesHash, lastFilesHash) && Instant.now().isBefore(deferredReloadTime)) {
             return;
         }
         lastFilesHash = filesHash;
+        deferredReloadTime = Instant.MAX;
         try {
-            contexts = loadContexts();
+            Contexts loaded = loadContexts();
+            checkValidity(loaded.certificate());
+            contexts = loaded;
             LOG.info(
                     "Reloaded tls-certificate-file={}, which expires at {}", certificateFile, contexts.getExpiryTime());
         } catch (IOException | RuntimeException failure) {
             LOG.warn("The TLS files have changed, but the previous ones remain in use: {}", failure.getMessage());
+        }
+    }
+
+    /// Every peer and client would refuse a certificate outside its validity.
+    private void checkValidity(X509Certificate certificate) throws IOException {
+        Instant startTime = certificate.getNotBefore().toInstant();
+        Instant endTime = certificate.getNotAfter().toInstant();
+        Instant now = Instant.now();
+        if (now.isBefore(startTime)) {
+            deferredReloadTime = startTime;
+            throw new IOException(
+                    "tls-certificate-file=%s is not valid before %s".formatted(certificateFile, startTime));
+        }
+        if (now.isAfter(endTime)) {
+            throw new IOException("tls-certificate-file=%s expired at %s".formatted(certificateFile, endTime));
         }
     }
 
@@ -219,6 +240,7 @@ public final class TlsFiles implements TransportConfig.Tls {
                         .trustManager(authorityFile)
                         .endpointIdentificationAlgorithm("HTTPS")
                         .build(),
+                chain[0],
                 Collections.min(Arrays.asList(chain), Comparator.comparing(X509Certificate::getNotAfter)));
     }
 

@@ -118,7 +118,7 @@ class TlsTest {
     @Test
     void reportsAnExpiringCertificateAndRenewsItWithoutRestart(@TempDir Path renewalDirectory) throws Exception {
         var renewed = LoopbackCertificate.create(renewalDirectory);
-        var certificate = createExpiringCertificate();
+        var certificate = createCertificate(-89);
         Path authorityFile = Files.writeString(
                 directory.resolve("ca.pem"),
                 Files.readString(certificate.certificateFile()) + Files.readString(renewed.certificateFile()));
@@ -134,11 +134,15 @@ class TlsTest {
 
             Files.write(certificate.certificateFile(), Files.readAllBytes(renewed.certificateFile()));
             waitForLog(node, "The key does not belong to the certificate");
+            replaceFiles(certificate, createCertificate(-91));
+            waitForLog(node, "expired at");
+            replaceFiles(certificate, createCertificate(1));
+            waitForLog(node, "is not valid before");
             try (var client = new CinderClient(cluster.getClientConfig())) {
                 client.executeQuery(null, "CREATE DATABASE before_renewal");
             }
 
-            Files.write(certificate.keyFile(), Files.readAllBytes(renewed.keyFile()));
+            replaceFiles(certificate, renewed);
             cluster.getProcesses().forEach(process -> waitForLog(process, "Reloaded tls-certificate-file"));
             assertThat(readMetrics(node)).contains("cinder_tls_certificate_expiring 0.0");
 
@@ -166,11 +170,17 @@ class TlsTest {
         }
     }
 
-    /// OpenSSL 3.0 cannot set the start of a self-signed certificate.
-    private LoopbackCertificate createExpiringCertificate() throws Exception {
-        Path storeFile = directory.resolve("expiring.p12");
+    private static void replaceFiles(LoopbackCertificate target, LoopbackCertificate source) throws IOException {
+        Files.write(target.certificateFile(), Files.readAllBytes(source.certificateFile()));
+        Files.write(target.keyFile(), Files.readAllBytes(source.keyFile()));
+    }
+
+    /// Creates a certificate for 90 days. OpenSSL 3.0 cannot set the start of a self-signed one.
+    private LoopbackCertificate createCertificate(int startOffsetDays) throws Exception {
+        Path storeFile = directory.resolve("store" + startOffsetDays + ".p12");
         String arguments =
-                "-genkeypair -keyalg RSA -alias key -storepass secret -dname CN=expiring -ext san=ip:127.0.0.1 -startdate -89d -validity 90 -keystore";
+                "-genkeypair -keyalg RSA -alias key -storepass secret -dname CN=expiring -ext san=ip:127.0.0.1 -startdate %+dd -validity 90 -keystore"
+                        .formatted(startOffsetDays);
         Stream<String> command = Stream.concat(
                 Stream.of(Path.of(System.getProperty("java.home"), "bin", "keytool")
                         .toString()),
