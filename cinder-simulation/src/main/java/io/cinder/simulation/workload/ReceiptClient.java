@@ -16,8 +16,10 @@ import io.cinder.protocol.transaction.LoadSource;
 import io.cinder.protocol.transaction.WriteTarget;
 import io.cinder.server.NodeServices;
 import io.cinder.simulation.cluster.SimulatedCluster;
+import io.cinder.simulation.cluster.SimulatedNode;
 import io.cinder.simulation.workload.PromiseViolation.Promise;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -94,14 +96,15 @@ final class ReceiptClient {
                 .thenRun(() -> LOG.debug("Loaded {} with kind={}", payload, kind));
     }
 
-    /// A retry sends all its requests to one node. With a random node for each, it would rarely avoid a paused one.
+    /// A retry avoids one paused node, because its six requests would rarely all miss it by chance.
     private MultiTableLoads createLoads(boolean isRetry) {
+        List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
+        cluster.getNodes().stream()
+                .filter(node -> isRetry && node.getProcess().isPaused())
+                .findFirst()
+                .ifPresent(nodes::remove);
         return new MultiTableLoads(
-                cluster,
-                administrator,
-                headers.model().getName(),
-                lines.model().getName(),
-                isRetry ? List.of(cluster.drawElement(cluster.getNodes())) : cluster.getNodes());
+                cluster, administrator, headers.model().getName(), lines.model().getName(), nodes);
     }
 
     private Payload createPayload() {
