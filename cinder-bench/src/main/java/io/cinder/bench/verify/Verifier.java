@@ -125,6 +125,9 @@ public record Verifier(
             if (storagePolicy != null) {
                 workloads.add(new TieringWorkload(context, storagePolicy));
             }
+            if (removesRows) {
+                workloads.add(new CounterWorkload(context));
+            }
             runUnderFaults(context, workloads, scenario);
             afterFaults.run();
             readers.readFinalState();
