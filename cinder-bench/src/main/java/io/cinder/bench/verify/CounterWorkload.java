@@ -19,7 +19,7 @@ record CounterWorkload(VerifyContext context) implements Workload {
     /// The total has the ID 0, and the counters have those from 1.
     private static final int COUNTER_COUNT = 2;
 
-    /// These store about 3 MB, which splits the table of a temporary cluster twice.
+    /// These store about 3 MB, which splits the table of a temporary cluster several times.
     private static final int FILLER_BATCH_COUNT = 100;
 
     private static final int FILLER_BATCH_ROW_COUNT = 500;
