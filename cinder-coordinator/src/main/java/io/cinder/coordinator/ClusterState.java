@@ -193,7 +193,7 @@ record ClusterState(
         rewrites.registerHandlers(handlers);
         var splits = new SplitCommands(store, nodes, tablets, allocator, transactions, fileLoads, feed);
         splits.registerHandlers(handlers, committer);
-        new TieringCommands(store, handlers, catalog, tablets, nodes, removals, feed).registerTasks(handlers);
+        new TieringCommands(store, handlers, catalog, tablets, versions, nodes, removals, feed).registerTasks(handlers);
         new RemovalCommands(store, catalog, labels, transactions, history, recycleBin, removals, keyHistory)
                 .registerHandlers(handlers, committer);
         new PurgeCommands(

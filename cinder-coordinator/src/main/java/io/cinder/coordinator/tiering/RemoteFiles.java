@@ -100,6 +100,13 @@ public final class RemoteFiles {
         indexUnusedFile(unused);
     }
 
+    /// Has no effect on a file that is known to be unused.
+    void inheritFile(TableId tableId, RemoteRange file) {
+        if (storedUnusedFiles.findValue(file.fileId()).isEmpty()) {
+            putUnusedFile(new UnusedFile(file, tableId, UnusedFile.State.INHERITED, null, store.getStamp()));
+        }
+    }
+
     void removeUnusedFile(long fileId) {
         UnusedFile removed = unusedFiles.remove(fileId);
         if (removed != null) {

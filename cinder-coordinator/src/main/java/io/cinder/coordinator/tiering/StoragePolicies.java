@@ -77,6 +77,11 @@ public final class StoragePolicies {
         return resources.containsKey(resourceId);
     }
 
+    /// Returns the resources from before the current cluster epoch.
+    List<Long> listInheritedResourceIds() {
+        return resources.keySet().stream().filter(id -> id < store.getEpochBaseId()).toList();
+    }
+
     /// A restored table can name a policy that this cluster lacks, and then keeps its rows.
     Optional<StoragePolicy> findPolicy(TableState table) {
         return StoragePolicy.findName(table.getDescriptor().definition())

@@ -1,5 +1,10 @@
 package io.cinder.coordinator.tiering;
 
+import io.cinder.protocol.correction.PurgeHistory;
+import io.cinder.core.error.ErrorCode;
+import io.cinder.core.error.CinderException;
+import io.cinder.coordinator.machine.StoredCounter;
+import io.cinder.coordinator.catalog.TabletVersions;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
@@ -46,9 +51,17 @@ public final class TieringCommands {
     @TypeId(1965)
     record DiscardMovedRows(TabletId tabletId, long moveIndex) implements Command<Empty> {}
 
+    /// Records files of earlier cluster epochs that [FileRecovery] has found, and that no tablet refers to.
+    @TypeId(2131)
+    record InheritFiles(TableId tableId, List<RemoteRange> files) implements Command<Empty> {}
+
+    @TypeId(2132)
+    record FinishFileRecovery() implements Command<Empty> {}
+
     final StateStore store;
     final CatalogState catalog;
     final TabletDirectory tablets;
+    final TabletVersions versions;
     final NodeRegistry nodes;
     final RowRemovals removals;
     final RemoteFiles files;
@@ -56,11 +69,15 @@ public final class TieringCommands {
     final CooldownMarks marks;
     private final PublishFeed feed;
 
+    /// The last cluster epoch whose [FileRecovery] has finished.
+    private final StoredCounter recoveredEpoch;
+
     public TieringCommands(
             StateStore store,
             HandlerRegistry handlers,
             CatalogState catalog,
             TabletDirectory tablets,
+            TabletVersions versions,
             NodeRegistry nodes,
             RowRemovals removals,
             PublishFeed feed) {
@@ -70,6 +87,8 @@ public final class TieringCommands {
         this.nodes = nodes;
         this.removals = removals;
         this.feed = feed;
+        this.versions = versions;
+        recoveredEpoch = store.openCounter("remoteFileRecoveryEpoch");
         files = new RemoteFiles(store, tablets);
         policies = new StoragePolicies(store, handlers, catalog, files);
         marks = new CooldownMarks(store, handlers, tablets);
@@ -79,6 +98,10 @@ public final class TieringCommands {
                 AbortFile.class, command -> findWrittenFile(command.fileId()).ifPresent(this::abortFile));
         handlers.addInternalCommand(ForgetFile.class, this::forgetFile);
         handlers.addInternalCommand(DiscardMovedRows.class, this::discardMovedRows);
+        handlers.addInternalCommand(
+                InheritFiles.class, command -> command.files().forEach(file -> files.inheritFile(command.tableId(), file)));
+        handlers.addInternalCommand(FinishFileRecovery.class, _ -> recoveredEpoch.advanceTo(store.getEpoch()));
+        handlers.addPrecondition(PurgeHistory.class, _ -> checkFilesAreRecovered());
         handlers.addRead(
                 ReadRemotePurge.class,
                 request -> new ReadRemotePurge.Response(
@@ -97,6 +120,20 @@ public final class TieringCommands {
                 "unused_remote_files",
                 "Files in object stores that are being written or await their deletion",
                 files::countUnusedFiles);
+    }
+
+    boolean isRecoveringFiles() {
+        return recoveredEpoch.getValue() < store.getEpoch()
+                && !policies.listInheritedResourceIds().isEmpty();
+    }
+
+    /// A purge would make the files that are not found yet unusable.
+    private void checkFilesAreRecovered() {
+        if (isRecoveringFiles()) {
+            throw new CinderException(
+                    ErrorCode.SOURCE_UNAVAILABLE,
+                    "The coordinators were recovered with data loss, and are still searching the storage resources for remote files; the leader logs any failure");
+        }
     }
 
     /// A table that is dropped for good has lost all its rows.

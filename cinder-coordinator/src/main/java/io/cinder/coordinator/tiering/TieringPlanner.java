@@ -1,5 +1,6 @@
 package io.cinder.coordinator.tiering;
 
+import java.util.concurrent.CompletableFuture;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
@@ -47,6 +48,7 @@ public final class TieringPlanner implements LeaderTask {
     private final UsageTracker usage;
     private final CooldownScanner scanner;
     private final RemoteTaskRunner runner;
+    private final FileRecovery recovery;
     private final Deque<CooldownScanner.Candidate> candidates = new ArrayDeque<>();
     private final Set<NodeId> busyNodeIds = new HashSet<>();
     private final Map<TabletId, Long> fileIdsByTablet = new HashMap<>();
@@ -60,6 +62,7 @@ public final class TieringPlanner implements LeaderTask {
         this.usage = usage;
         scanner = new CooldownScanner(state, term.environment().wallClock());
         runner = new RemoteTaskRunner(term);
+        recovery = new FileRecovery(term, state, this);
     }
 
     /// Returns whether a task of this leader can still commit `file`.
@@ -72,9 +75,10 @@ public final class TieringPlanner implements LeaderTask {
         if (!state.policies.hasResources()) {
             return List.of();
         }
-        List<Command<?>> commands = candidates.size() < TabletDirectory.MAX_TABLETS_PER_TASK
-                ? scanner.scanPartitions(logTimeMillis, this::addCandidate)
-                : List.of();
+        List<Command<?>> commands = new ArrayList<>(recovery.planCommands());
+        if (candidates.size() < TabletDirectory.MAX_TABLETS_PER_TASK) {
+            commands.addAll(scanner.scanPartitions(logTimeMillis, this::addCandidate));
+        }
         startMoves();
         return commands;
     }
@@ -111,12 +115,13 @@ public final class TieringPlanner implements LeaderTask {
     private Optional<RemoteTask.WriteFile> planTask(CooldownScanner.Candidate candidate) {
         TabletState tablet = candidate.tablet();
         if (fileIdsByTablet.containsKey(tablet.getId())
+                || recovery.isPending(tablet)
                 || !tablet.getPartition().isRetained()) {
             return Optional.empty();
         }
         Optional<RemoteRange> unpurged = CooldownScanner.findUnpurgedRange(tablet);
         if (unpurged.isPresent()) {
-            return unpurged.map(range -> createTask(tablet, List.of(range), range.lastVersion(), range.resourceId()));
+            return unpurged.map(range -> createTask(tablet, List.of(range), range.lastVersion(), range.resourceId(), /* isRecovery= */ false));
         }
         // The reported size would include the rows of the previous move.
         if (candidate.dueVersion() <= tablet.getLastMovedVersion()
@@ -126,7 +131,7 @@ public final class TieringPlanner implements LeaderTask {
         return state.policies
                 .findPolicy(tablet.getPartition().getTable())
                 .map(policy -> createTask(
-                        tablet, selectReplacedRanges(tablet, policy), candidate.dueVersion(), policy.resourceId()));
+                        tablet, selectReplacedRanges(tablet, policy), candidate.dueVersion(), policy.resourceId(), /* isRecovery= */ false));
     }
 
     private List<RemoteRange> selectReplacedRanges(TabletState tablet, StoragePolicy policy) {
@@ -143,7 +148,7 @@ public final class TieringPlanner implements LeaderTask {
     }
 
     private RemoteTask.WriteFile createTask(
-            TabletState tablet, List<RemoteRange> replaced, long lastVersion, long resourceId) {
+            TabletState tablet, List<RemoteRange> replaced, long lastVersion, long resourceId, boolean isRecovery) {
         TableState table = tablet.getPartition().getTable();
         var file = new RemoteRange(
                 tablet.getId().value(),
@@ -163,7 +168,7 @@ public final class TieringPlanner implements LeaderTask {
                 table.getDescriptor().getSchema(),
                 RowRemoval.selectForTablet(
                         state.removals.getRemovalsAt(table.getId(), file.purgeIndex()), tablet.getId()),
-                state.removals.getLastRemovalIndex(table.getId(), file.purgeIndex()));
+                state.removals.getLastRemovalIndex(table.getId(), file.purgeIndex()), isRecovery);
     }
 
     /// Returns the live nodes that can read all rows of `file`, in random order.
@@ -177,33 +182,44 @@ public final class TieringPlanner implements LeaderTask {
         return writers;
     }
 
-    /// The [RemoteCleaner] aborts the file of a move that fails.
     private void runMove(NodeRecord writer, RemoteTask.WriteFile task) {
+        var tabletId = new TabletId(task.file().tabletId());
+        busyNodeIds.add(writer.getId());
+        Futures.addCallback(
+                writeFile(writer, task, task.replacedRanges()).whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        failedTabletIds.remove(tabletId);
+                    } else if (!task.replacedRanges().isEmpty()) {
+                        failedTabletIds.add(tabletId);
+                    }
+                    busyNodeIds.remove(writer.getId());
+                }),
+                term.environment().scheduler(),
+                _ -> term.executor().execute(this::startMoves),
+                _ -> {});
+    }
+
+    /// Writes the rows of `sources`, which the tablet lacks, to a file that replaces its ranges `replaced`.
+    CompletableFuture<?> copyFiles(
+            NodeRecord writer, TabletState tablet, List<RemoteRange> sources, List<RemoteRange> replaced) {
+        RemoteRange last = sources.getLast();
+        return writeFile(
+                writer, createTask(tablet, sources, last.lastVersion(), last.resourceId(), /* isRecovery= */ true), replaced);
+    }
+
+    /// The [RemoteCleaner] aborts a file whose write fails.
+    private CompletableFuture<?> writeFile(NodeRecord writer, RemoteTask.WriteFile task, List<RemoteRange> replaced) {
         RemoteRange file = task.file();
         var tabletId = new TabletId(file.tabletId());
-        busyNodeIds.add(writer.getId());
         fileIdsByTablet.put(tabletId, file.fileId());
         BooleanSupplier isNeeded = () -> !term.batcher().hasEnded()
                 && state.findWrittenFile(file.fileId()).isPresent()
                 && state.findTarget(file).isPresent();
-        Futures.addCallback(
-                term.batcher()
-                        .submitCommand(new TieringCommands.BeginFile(file, writer.getId()))
-                        .thenCompose(_ -> runner.runTask(writer, task, isNeeded))
-                        .thenCompose(result -> term.batcher()
-                                .submitCommand(
-                                        new TieringCommands.CommitFile(file.fileId(), task.replacedRanges(), result)))
-                        .whenComplete((_, failure) -> {
-                            if (failure == null) {
-                                failedTabletIds.remove(tabletId);
-                            } else if (!task.replacedRanges().isEmpty()) {
-                                failedTabletIds.add(tabletId);
-                            }
-                            busyNodeIds.remove(writer.getId());
-                            fileIdsByTablet.remove(tabletId);
-                        }),
-                term.environment().scheduler(),
-                _ -> term.executor().execute(this::startMoves),
-                _ -> {});
+        return term.batcher()
+                .submitCommand(new TieringCommands.BeginFile(file, writer.getId()))
+                .thenCompose(_ -> runner.runTask(writer, task, isNeeded))
+                .thenCompose(result ->
+                        term.batcher().submitCommand(new TieringCommands.CommitFile(file.fileId(), replaced, result)))
+                .whenComplete((_, _) -> fileIdsByTablet.remove(tabletId));
     }
 }

@@ -1,5 +1,8 @@
 package io.cinder.load.tiering;
 
+import io.cinder.protocol.tiering.ListRemoteFiles;
+import io.cinder.core.id.TabletId;
+import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
@@ -172,6 +175,31 @@ public final class ObjectStores implements RemoteStores {
                 RemoteObjects.OBJECT_BYTES);
     }
 
+    /// It belongs to the event loop.
+    CompletableFuture<ListRemoteFiles.Response> listFiles(ListRemoteFiles request) {
+        return refreshStores().thenCompose(_ -> node.environment().workers().submit(WorkClass.REMOTE_IO, () -> {
+            List<RemoteRange> files = new ArrayList<>();
+            for (long resourceId : request.resourceIds()) {
+                files.addAll(listFiles(getStore(resourceId), request.tabletId()));
+            }
+            return new ListRemoteFiles.Response(files);
+        }));
+    }
+
+    private List<RemoteRange> listFiles(Store store, TabletId tabletId) {
+        FileSource source = store.source.get();
+        long startNanos = scheduler.getNanoTime();
+        var activity = new TaskActivity(() -> scheduler.getNanoTime() - startNanos > READ_TIMEOUT.toNanos());
+        try {
+            return RemoteObjects.listVerifiedFiles(source.bindToTask(activity), store.resource, tabletId.value());
+        } catch (IOException failure) {
+            throw new CinderException(
+                    ErrorCode.SOURCE_UNAVAILABLE,
+                    "Cannot list resource '%s': %s".formatted(store.resource.name(), failure.getMessage()),
+                    failure);
+        }
+    }
+
     private interface Read {
         void readObjects(RemoteObjects objects) throws IOException;
     }
@@ -212,10 +240,14 @@ public final class ObjectStores implements RemoteStores {
     }
 
     private Store getStore(RemoteRange file) {
-        Store store = stores.get(file.resourceId());
+        return getStore(file.resourceId());
+    }
+
+    private Store getStore(long resourceId) {
+        Store store = stores.get(resourceId);
         if (store == null) {
             throw new CinderException(
-                    ErrorCode.SOURCE_UNAVAILABLE, "resourceId=%d was dropped".formatted(file.resourceId()));
+                    ErrorCode.SOURCE_UNAVAILABLE, "resourceId=%d was dropped".formatted(resourceId));
         }
         return store;
     }

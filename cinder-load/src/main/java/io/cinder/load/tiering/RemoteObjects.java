@@ -1,5 +1,13 @@
 package io.cinder.load.tiering;
 
+import io.cinder.protocol.tiering.StorageResource;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Objects;
+import java.util.Map;
+import java.util.List;
+import java.util.HashMap;
+import java.util.ArrayList;
 import io.cinder.load.file.FileSource;
 import io.cinder.load.file.FileUploads;
 import io.cinder.load.file.OutageRetries;
@@ -15,11 +23,60 @@ import org.jspecify.annotations.Nullable;
 /// The objects of one remote file. Every call blocks.
 ///
 ///     LOCATION/TABLET_ID/FILE_ID/N    the bytes from `N * objectBytes` on
+///     LOCATION/TABLET_ID/FILE_ID/verified-EPOCH-FIRST_VERSION-LAST_VERSION-PURGE_INDEX-SIZE_BYTES-INDEX_BYTES
+///
+/// The second is empty, and follows the read-back. It describes the file to coordinators that have lost its log entries.
 ///
 /// @param objectBytes the size of each object but the last
 record RemoteObjects(FileSource source, String location, RemoteRange file, long objectBytes) {
     /// A part of the format.
     static final long OBJECT_BYTES = 1L << 30;
+
+    private static final Pattern MARKER_PATH =
+            Pattern.compile("/(\\p{XDigit}{16})/verified-(\\d+)-(\\d+)-(\\d+)-(\\d+)-(\\d+)-(\\d+)$");
+
+    /// Returns the files of a tablet that have their marker and all their bytes.
+    static List<RemoteRange> listVerifiedFiles(FileSource source, StorageResource resource, long tabletId)
+            throws IOException {
+        List<SourceFile> objects = source.listFiles("%s/%d/*/*".formatted(resource.location(), tabletId), Integer.MAX_VALUE);
+        Map<String, Long> sizesByDirectory = new HashMap<>();
+        objects.forEach(object -> sizesByDirectory.merge(getParentUri(object), object.sizeBytes(), Long::sum));
+        List<RemoteRange> files = new ArrayList<>();
+        for (SourceFile object : objects) {
+            Matcher marker = MARKER_PATH.matcher(object.uri());
+            if (marker.find() && Objects.equals(sizesByDirectory.get(getParentUri(object)), Long.valueOf(marker.group(6)))) {
+                files.add(new RemoteRange(
+                        tabletId,
+                        Long.parseUnsignedLong(marker.group(1), 16),
+                        resource.id(),
+                        Integer.parseInt(marker.group(2)),
+                        Long.parseLong(marker.group(3)),
+                        Long.parseLong(marker.group(4)),
+                        Long.parseLong(marker.group(5)),
+                        Long.parseLong(marker.group(6)),
+                        Integer.parseInt(marker.group(7))));
+            }
+        }
+        return files;
+    }
+
+    private static String getParentUri(SourceFile object) {
+        return object.uri().substring(0, object.uri().lastIndexOf('/'));
+    }
+
+    void writeMarker() throws IOException {
+        source.writeFile(
+                "%sverified-%d-%d-%d-%d-%d-%d"
+                        .formatted(
+                                getDirectoryUri(),
+                                file.epoch(),
+                                file.firstVersion(),
+                                file.lastVersion(),
+                                file.purgeIndex(),
+                                file.sizeBytes(),
+                                file.indexBytes()),
+                new byte[0]);
+    }
 
     RemoteObjects withFile(RemoteRange newFile) {
         return new RemoteObjects(source, location, newFile, objectBytes);

@@ -117,6 +117,8 @@ final class RemoteTaskAttempt {
                 output.write(bytes);
             });
             verifyFile(objects.withFile(file), output.finishFile());
+            finishStep();
+            objects.withFile(file).writeMarker();
             return file;
         }
     }

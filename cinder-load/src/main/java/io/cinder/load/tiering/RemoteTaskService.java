@@ -1,5 +1,6 @@
 package io.cinder.load.tiering;
 
+import io.cinder.protocol.tiering.ListRemoteFiles;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
@@ -68,6 +69,7 @@ public final class RemoteTaskService {
                 .registerHandler(
                         StartRemoteTask.class, request -> CompletableFuture.completedFuture(startTask(request.task())));
         context.node().rpc().registerHandler(PollRemoteTask.class, this::pollTask);
+        context.node().rpc().registerHandler(ListRemoteFiles.class, context.stores()::listFiles);
     }
 
     private StartRemoteTask.Response startTask(RemoteTask task) {

@@ -56,6 +56,11 @@ public record RemoteRange(
                 newIndexBytes);
     }
 
+    public RemoteRange withVersions(long newFirstVersion, long newLastVersion) {
+        return new RemoteRange(
+                tabletId, fileId, resourceId, epoch, newFirstVersion, newLastVersion, purgeIndex, sizeBytes, indexBytes);
+    }
+
     public RemoteRange withPurgeIndex(long newPurgeIndex) {
         return new RemoteRange(
                 tabletId, fileId, resourceId, epoch, firstVersion, lastVersion, newPurgeIndex, sizeBytes, indexBytes);

@@ -15,13 +15,14 @@ public sealed interface RemoteTask {
     /// @param replacedRanges they hold the first of those versions, and the node's replica holds the others
     /// @param removals those that the table had at the purge index of `file`; the file lacks their rows
     /// @param minSnapshotIndex the log index of the first snapshot that contains all of `removals`
+    /// @param isRecovery whether `replacedRanges` are files that the tablet lacks, so that `file` is always needed
     @TypeId(1)
     record WriteFile(
             RemoteRange file,
             List<RemoteRange> replacedRanges,
             TableSchema schema,
             List<RowRemoval> removals,
-            long minSnapshotIndex)
+            long minSnapshotIndex, boolean isRecovery)
             implements RemoteTask {}
 
     /// Ends this node's task that writes `file`, and then deletes all its objects.

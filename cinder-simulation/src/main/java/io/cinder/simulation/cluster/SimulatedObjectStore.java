@@ -84,7 +84,7 @@ public final class SimulatedObjectStore {
         @Override
         public void visitFiles(String pattern, Predicate<SourceFile> visitor) throws IOException {
             injectFailure(pattern);
-            var _ = listUris(objects, pattern.replace("*", "")).stream()
+            var _ = listUris(objects, pattern.substring(0, pattern.indexOf('*'))).stream()
                     .map(uri ->
                             new SourceFile(uri, requireNonNull(objects.get(uri)).contents().length, ""))
                     .allMatch(visitor);
@@ -102,13 +102,15 @@ public final class SimulatedObjectStore {
         }
 
         @Override
-        public void writeFile(String uri, byte[] contents) {
-            throw new UnsupportedOperationException("Remote files are uploads");
+        public void writeFile(String uri, byte[] contents) throws IOException {
+            injectFailure(uri);
+            objects.put(uri, new StoredObject(contents, epoch));
+            injectFailure(uri);
         }
 
         @Override
         public void writeFileIfAbsent(String uri, byte[] contents) {
-            writeFile(uri, contents);
+            throw new UnsupportedOperationException("Each object has one writer");
         }
 
         @Override
