@@ -8,6 +8,8 @@ import org.apache.avro.io.DecoderFactory;
 /// Avro's binary encoding in an array. Unlike the library's decoder alone, it reads bytes in place, and so allocates
 /// nothing for a length that the input only claims. Not thread-safe.
 final class AvroInput {
+    private static final int VARINT_BITS_PER_BYTE = 7;
+
     private byte[] bytes = new byte[0];
     private int end;
     private BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(bytes, null);
@@ -30,9 +32,29 @@ final class AvroInput {
         return decoder.inputStream().available();
     }
 
+    int readInt() throws IOException {
+        return (int) checkWidth(countRemainingBytes(), decoder.readInt(), Integer.SIZE);
+    }
+
+    long readLong() throws IOException {
+        return checkWidth(countRemainingBytes(), decoder.readLong(), Long.SIZE);
+    }
+
+    /// The library drops the bits of a number's last possible byte that exceed its type.
+    ///
+    /// @param remainingBytes before `value` was read
+    private long checkWidth(int remainingBytes, long value, int bitCount) throws IOException {
+        int lastIndex = bitCount / VARINT_BITS_PER_BYTE;
+        if (remainingBytes - countRemainingBytes() > lastIndex
+                && bytes[end - remainingBytes + lastIndex] >> (bitCount % VARINT_BITS_PER_BYTE) != 0) {
+            throw new IOException("an integer has more than the %d bits of its type".formatted(bitCount));
+        }
+        return value;
+    }
+
     /// Reads the length of a string or of bytes.
     int readLength() throws IOException {
-        long length = decoder.readLong();
+        long length = readLong();
         if (length < 0 || length > countRemainingBytes()) {
             throw new EOFException();
         }
@@ -51,7 +73,7 @@ final class AvroInput {
 
     /// Reads the index of a union's branch or of an enum's symbol.
     int readIndex(int count) throws IOException {
-        int index = decoder.readInt();
+        int index = readInt();
         if (index < 0 || index >= count) {
             throw new IOException("a union or an enum of %d alternatives has index=%d".formatted(count, index));
         }
@@ -60,7 +82,7 @@ final class AvroInput {
 
     /// Reads the item count of the next block of an array or a map, which is 0 at its end.
     long readItemCount() throws IOException {
-        long count = decoder.readLong();
+        long count = readLong();
         if (count >= 0) {
             return count;
         }

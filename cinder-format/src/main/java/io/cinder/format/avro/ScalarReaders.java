@@ -85,7 +85,7 @@ final class ScalarReaders {
 
     /// Reads Debezium's record of an int `scale` and the bytes `value`.
     void readVariableScaleDecimal() throws IOException {
-        int scale = input.getDecoder().readInt();
+        int scale = input.readInt();
         int length = input.readLength();
         appendDecimal(input.takeBytes(length), length, scale);
     }
@@ -117,7 +117,7 @@ final class ScalarReaders {
     private ValueReader createIntegerReader(Schema schema) {
         return switch (getLogicalName(schema)) {
             case "date", "io.debezium.time.Date" ->
-                () -> text.appendDate(input.getDecoder().readInt());
+                () -> text.appendDate(input.readInt());
             case "time-millis" -> createTimeReader(3);
             case "time-micros" -> createTimeReader(6);
             case "timestamp-millis" -> createTimestampReader(3, true);
@@ -128,18 +128,18 @@ final class ScalarReaders {
             case "local-timestamp-nanos", "io.debezium.time.NanoTimestamp" -> createTimestampReader(9, false);
             default ->
                 schema.getType() == Schema.Type.INT
-                        ? () -> text.appendInteger(input.getDecoder().readInt())
-                        : () -> text.appendInteger(input.getDecoder().readLong());
+                        ? () -> text.appendInteger(input.readInt())
+                        : () -> text.appendInteger(input.readLong());
         };
     }
 
     private ValueReader createTimestampReader(int scale, boolean isUtc) {
-        return () -> text.appendTimestamp(input.getDecoder().readLong(), scale, isUtc);
+        return () -> text.appendTimestamp(input.readLong(), scale, isUtc);
     }
 
     private ValueReader createTimeReader(int scale) {
         return () -> {
-            if (!text.appendTime(input.getDecoder().readLong(), scale)) {
+            if (!text.appendTime(input.readLong(), scale)) {
                 onInvalidValue.accept("an Avro time is not within a day");
             }
         };
@@ -190,7 +190,7 @@ final class ScalarReaders {
         int remainingBytes = input.countRemainingBytes() - totalBytes;
         int length = input.readLength();
         int start = input.takeBytes(length);
-        appendDecimal(start, length, input.getDecoder().readInt());
+        appendDecimal(start, length, input.readInt());
         if (input.countRemainingBytes() != remainingBytes) {
             throw new IOException("a big-decimal does not have its stated length");
         }

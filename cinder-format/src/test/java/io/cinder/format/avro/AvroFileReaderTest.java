@@ -215,6 +215,20 @@ class AvroFileReaderTest {
         assertThat(transcoder.getOutput()).hasToString(expectedText);
     }
 
+    @ParameterizedTest
+    @CsvSource({"int, ffffffff0f, ffffffff1f, -2147483648", "long, ffffffffffffffffff01, 82808080808080808002, -9223372036854775808"})
+    void refusesIntegerWithMoreBitsThanItsType(String type, String widestHex, String overlongHex, String widestText) throws Exception {
+        var transcoder = new AvroTranscoder(createPlan(DataType.BIGINT));
+        Schema schema = createSchema("'" + type + "'");
+        byte[] bytes = HexFormat.of().parseHex(widestHex + overlongHex);
+        transcoder.setInput(bytes, 0, bytes.length);
+
+        transcoder.appendRecord(schema);
+
+        assertThat(transcoder.getOutput().toString()).contains(widestText);
+        assertThatThrownBy(() -> transcoder.appendRecord(schema)).hasMessageContaining("bits of its type");
+    }
+
     private static List<@Nullable Object> loadValues(String type, DataType columnType, @Nullable Object... values)
             throws IOException {
         Schema schema = createSchema(type);
