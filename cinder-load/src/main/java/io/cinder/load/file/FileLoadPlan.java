@@ -105,7 +105,7 @@ public record FileLoadPlan(
             List<Integer> tableIndexes = description.tableIndexes();
             List<TableDefinition> targets = Lists.transform(tableIndexes, tables::get);
             int firstFileIndex = files.size();
-            for (ListedFile listed : listFiles(source, description, addMemoryBytes)) {
+            for (ListedFile listed : listFiles(formatCheck, description, addMemoryBytes)) {
                 SourceFile file = listed.file();
                 ResolvedOptions options = resolvedOptions.computeIfAbsent(
                         new OptionsKey(FileOptions.resolveOptions(file.uri(), description.options()), tableIndexes),
@@ -217,12 +217,12 @@ public record FileLoadPlan(
     }
 
     private static Collection<ListedFile> listFiles(
-            FileSource source, DataDescription description, LongConsumer addMemoryBytes) {
+            TableFormatCheck formatCheck, DataDescription description, LongConsumer addMemoryBytes) {
         Map<String, ListedFile> filesByUri = new TreeMap<>();
         for (String pattern : description.patterns()) {
             for (String alternative : BraceExpansion.expandPattern(pattern)) {
                 boolean hasWildcard = new PathPattern(alternative).hasWildcard();
-                visitMatches(source, alternative, file -> {
+                visitMatches(formatCheck, alternative, file -> {
                     if (filesByUri.put(file.uri(), new ListedFile(file, hasWildcard)) == null) {
                         checkFileCount(filesByUri.size(), pattern);
                         addMemoryBytes.accept((long) FILE_OVERHEAD_BYTES
@@ -235,13 +235,12 @@ public record FileLoadPlan(
         return filesByUri.values();
     }
 
-    private static void visitMatches(FileSource source, String pattern, Consumer<SourceFile> visitor) {
+    private static void visitMatches(TableFormatCheck formatCheck, String pattern, Consumer<SourceFile> visitor) {
         var hasMatch = new AtomicBoolean();
         try {
-            source.visitFiles(pattern, file -> {
+            formatCheck.visitFiles(pattern, file -> {
                 hasMatch.set(true);
                 visitor.accept(file);
-                return true;
             });
         } catch (IOException failure) {
             throw createListingFailure(pattern, failure);

@@ -1,5 +1,6 @@
 package io.cinder.load.file;
 
+import java.util.function.Consumer;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.protocol.fileload.SourceFile;
@@ -30,6 +31,14 @@ public interface FileSource extends AutoCloseable {
     /// Visits the files that match a URI with wildcards but without braces, in any order, until `visitor` returns
     /// false.
     void visitFiles(String pattern, Predicate<SourceFile> visitor) throws IOException;
+
+    /// Like [#visitFiles], and returns true if it has also passed the URI of every other file that starts with the
+    /// pattern's literal prefix to `otherUris`. A source does so only where that needs no further request.
+    default boolean visitFilesAndOthers(String pattern, Predicate<SourceFile> visitor, Consumer<String> otherUris)
+            throws IOException {
+        visitFiles(pattern, visitor);
+        return false;
+    }
 
     /// Returns up to `maxCount` of the files of [#visitFiles].
     default List<SourceFile> listFiles(String pattern, int maxCount) throws IOException {

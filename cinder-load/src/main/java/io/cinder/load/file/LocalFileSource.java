@@ -2,6 +2,7 @@ package io.cinder.load.file;
 
 import static java.util.Objects.requireNonNull;
 
+import java.nio.file.LinkOption;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.system.DirectIo;
@@ -71,6 +72,7 @@ final class LocalFileSource implements FileSource {
         checkInside(
                 directory.startsWith(importDirectory.resolve(subdirectory)) || directory.startsWith(resolveRoot()),
                 pattern);
+        checkResolvesInside(pathPattern.hasWildcard() ? directory : Path.of(prefix), pattern);
         if (!Files.isDirectory(directory)) {
             return;
         }
@@ -81,18 +83,25 @@ final class LocalFileSource implements FileSource {
             return visitor.test(describeFile(SCHEME + path, realPath));
         };
         if (pathPattern.hasWildcard()) {
-            visitMatches(directory, pathPattern, visitMatch);
+            visitMatches(directory, pathPattern, pattern, visitMatch);
         } else if (Files.isRegularFile(Path.of(prefix))) {
             visitMatch.visitPath(Path.of(prefix));
         }
     }
 
     /// Ignores what cannot hold a match, such as an unreadable `lost+found`.
-    private static void visitMatches(Path root, PathPattern pattern, PathVisitor visitor) throws IOException {
+    private void visitMatches(Path root, PathPattern pattern, String uri, PathVisitor visitor) throws IOException {
         Files.walkFileTree(
                 root, Set.of(FileVisitOption.FOLLOW_LINKS), pattern.getMaxDepth(), new SimpleFileVisitor<>() {
                     @Override
+                    public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) throws IOException {
+                        checkLink(path);
+                        return FileVisitResult.CONTINUE;
+                    }
+
+                    @Override
                     public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) throws IOException {
+                        checkLink(path);
                         boolean isMatch = !attributes.isDirectory()
                                 && !attributes.isOther()
                                 && pattern.matchesPath(path.toString());
@@ -103,10 +112,21 @@ final class LocalFileSource implements FileSource {
 
                     @Override
                     public FileVisitResult visitFileFailed(Path path, IOException failure) throws IOException {
+                        checkLink(path);
                         if (pattern.matchesPath(path.toString()) || pattern.mayMatchBelow(path)) {
                             throw failure;
                         }
                         return FileVisitResult.CONTINUE;
+                    }
+
+                    // The result would otherwise tell a user what the directory of another table contains.
+                    private void checkLink(Path path) throws IOException {
+                        boolean isAboveMatches = path.getNameCount() - root.getNameCount() < pattern.getMaxDepth();
+                        if (isRestricted()
+                                && Files.isSymbolicLink(path)
+                                && (pattern.matchesPath(path.toString()) || (isAboveMatches && pattern.mayMatchBelow(path)))) {
+                            checkResolvesInside(path, uri);
+                        }
                     }
                 });
     }
@@ -185,13 +205,22 @@ final class LocalFileSource implements FileSource {
     /// Checks that the file is inside, and creates its directory.
     Path prepareOutputPath(String uri) throws IOException {
         Path path = parsePath(uri);
-        Path ancestor = path;
-        while (!Files.exists(ancestor)) {
-            ancestor = requireNonNull(ancestor.getParent());
-        }
-        checkInside(ancestor.toRealPath().resolve(ancestor.relativize(path)).startsWith(resolveRoot()), uri);
+        checkResolvesInside(path, uri);
         DurableFiles.createDirectories(requireNonNull(path.getParent()));
         return path;
+    }
+
+    /// Checks a path that need not exist. A link without a target counts as outside, so that the answer never tells
+    /// whether an outside path exists.
+    private void checkResolvesInside(Path path, String uri) throws IOException {
+        Path ancestor = path;
+        while (!Files.exists(ancestor, LinkOption.NOFOLLOW_LINKS)) {
+            ancestor = requireNonNull(ancestor.getParent());
+        }
+        checkInside(
+                Files.exists(ancestor)
+                        && ancestor.toRealPath().resolve(ancestor.relativize(path)).startsWith(resolveRoot()),
+                uri);
     }
 
     private boolean isRestricted() {

@@ -1,5 +1,6 @@
 package io.cinder.load.file;
 
+import java.util.function.Consumer;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableList;
@@ -142,6 +143,12 @@ final class S3FileSource implements FileSource {
 
     @Override
     public void visitFiles(String pattern, Predicate<SourceFile> visitor) throws IOException {
+        var _ = visitFilesAndOthers(pattern, visitor, _ -> {});
+    }
+
+    @Override
+    public boolean visitFilesAndOthers(String pattern, Predicate<SourceFile> visitor, Consumer<String> otherUris)
+            throws IOException {
         Location location = Location.parse(pattern);
         var keyPattern = new PathPattern(location.key());
         ListObjectsV2Request firstRequest = ListObjectsV2Request.builder()
@@ -157,10 +164,11 @@ final class S3FileSource implements FileSource {
             ListObjectsV2Request request = requests.remove();
             ListObjectsV2Response page = listPage(request, pattern);
             for (S3Object object : page.contents()) {
-                if (keyPattern.matchesPath(object.key())
-                        && !visitor.test(new SourceFile(
-                                "s3://" + location.bucket() + "/" + object.key(), object.size(), object.eTag()))) {
-                    return;
+                String uri = "s3://" + location.bucket() + "/" + object.key();
+                if (!keyPattern.matchesPath(object.key())) {
+                    otherUris.accept(uri);
+                } else if (!visitor.test(new SourceFile(uri, object.size(), object.eTag()))) {
+                    return false;
                 }
             }
             // Repeated slashes count as one.
@@ -181,6 +189,7 @@ final class S3FileSource implements FileSource {
                 requests.addFirst(request.toBuilder().continuationToken(token).build());
             }
         }
+        return firstRequest.delimiter() == null;
     }
 
     /// Repeats a later page during an outage, so that the earlier ones are not lost.

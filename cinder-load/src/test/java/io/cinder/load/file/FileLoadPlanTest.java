@@ -138,10 +138,12 @@ class FileLoadPlanTest {
         "env=prod/_delta_log/00.json, env=prod/day=1/a.parquet, Delta Lake",
         "env=prod/.hoodie/hoodie.properties, env=prod/a.parquet, Hudi",
         "metadata/v1.metadata.json, data/day=1/a.parquet, Iceberg",
+        "metadata/v1.metadata.json, day=1/a.parquet, Iceberg",
+        "env=prod/metadata/v1.metadata.json, env=prod/a.parquet, Iceberg",
         ".hoodie/hoodie.properties, 2027/01/a.parquet, Hudi"
     })
     void refusesWildcardOverFilesOfTableFormat(String marker, String dataFile, String formatName) throws IOException {
-        for (String name : List.of(dataFile, marker)) {
+        for (String name : List.of("env=dev/a.parquet", "env=dev/day=1/a.parquet", dataFile, marker)) {
             Path path = directory.resolve("lake").resolve(name);
             Files.createDirectories(path.getParent());
             Files.writeString(path, "");

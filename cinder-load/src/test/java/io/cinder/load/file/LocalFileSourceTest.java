@@ -111,6 +111,18 @@ class LocalFileSourceTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"parent/missing/*", "parent/missing.csv", "dangling", "dangling/*", "p*/missing/*", "d*/*", "d*"})
+    void restrictedSourceDeniesMissingOutsidePathLikeExistingOne(String pattern) throws IOException {
+        Files.createSymbolicLink(importDirectory.resolve("day/late/parent"), importDirectory.resolve("day"));
+        Files.createSymbolicLink(importDirectory.resolve("day/late/dangling"), importDirectory.resolve("missing"));
+        FileSource source = new LocalFileSource(importDirectory).restrictToSubdirectory(Path.of("day/late"));
+
+        assertThatThrownBy(() -> source.listFiles("file://" + importDirectory + "/day/late/" + pattern, 100))
+                .hasMessageContaining("Access denied");
+        assertThat(source.listFiles("file://" + importDirectory + "/day/late/*.csv", 100)).hasSize(1);
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "../import-other/d.csv",

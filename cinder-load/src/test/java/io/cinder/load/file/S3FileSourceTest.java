@@ -123,6 +123,23 @@ class S3FileSourceTest {
     }
 
     @Test
+    void findsRootOfTableFormatAmongPartitionsWithoutListingEach() throws IOException {
+        listingPages.add("""
+                <ListBucketResult><IsTruncated>false</IsTruncated>
+                <Contents><Key>env=a/1.parquet</Key><Size>4</Size><ETag>a</ETag></Contents>
+                <Contents><Key>env=b/1.parquet</Key><Size>4</Size><ETag>a</ETag></Contents>
+                <Contents><Key>env=b/_delta_log/0.json</Key><Size>4</Size><ETag>a</ETag></Contents></ListBucketResult>""");
+        // One for each format in the bucket's root.
+        listingPages.addAll(Collections.nCopies(3, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"));
+        var check = new TableFormatCheck(source);
+        check.visitFiles("s3://exports/env=*/*.parquet", _ -> {});
+
+        check.checkFile("s3://exports/env=a/1.parquet");
+        assertThatThrownBy(() -> check.checkFile("s3://exports/env=b/1.parquet")).hasMessageContaining("Delta Lake");
+        assertThat(listingQueries).hasSize(4);
+    }
+
+    @Test
     void continuesThrottledListingAtItsPage() throws IOException {
         listingPages.add("""
                 <ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>a</NextContinuationToken>
