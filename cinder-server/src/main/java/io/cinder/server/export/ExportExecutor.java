@@ -1,5 +1,12 @@
 package io.cinder.server.export;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Executor;
+import com.google.common.cache.LoadingCache;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -55,7 +62,12 @@ public final class ExportExecutor implements StatementExecutor<ExportStatement> 
     private final @Nullable Path importDirectory;
     private final QueryExecutor queries;
     private final int writerCount;
-    private final ExecutorService writers;
+
+    /// By [ExportSpec#storeName], so that a hung store delays only its own exports. An idle pool has no thread, and is
+    /// collected.
+    private final LoadingCache<String, Executor> writersByStore =
+            CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(this::createWriterPool));
+
     private final Counter writtenBytes;
 
     /// @param sources takes properties that `cipher` has encrypted
@@ -74,9 +86,6 @@ public final class ExportExecutor implements StatementExecutor<ExportStatement> 
         this.cipher = cipher;
         this.importDirectory = importDirectory;
         writerCount = Math.ceilDiv(node.environment().workers().getParallelism(WorkClass.QUERY), 2);
-        // A writer blocks for the store, so it must not occupy a worker.
-        writers = Executors.newFixedThreadPool(
-                writerCount, Thread.ofPlatform().name("export-", 0).daemon().factory());
         writtenBytes = Counter.builder()
                 .name("cinder_export_bytes_total")
                 .help("Bytes of Parquet files that this node has written for exports")
@@ -85,7 +94,20 @@ public final class ExportExecutor implements StatementExecutor<ExportStatement> 
         new PartService(
                 node.environment().scheduler(),
                 node.rpc(),
-                (part, cancellation) -> CompletableFuture.supplyAsync(() -> writePart(part, cancellation), writers));
+                (part, cancellation) -> CompletableFuture.supplyAsync(() -> writePart(part, cancellation), writersByStore.getUnchecked(part.spec().storeName())));
+    }
+
+    /// A writer blocks for the store, so it must not occupy a worker.
+    private Executor createWriterPool() {
+        var pool = new ThreadPoolExecutor(
+                writerCount,
+                writerCount,
+                /* keepAliveTime= */ 1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name("export-", 0).daemon().factory());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     @Override
@@ -95,6 +117,7 @@ public final class ExportExecutor implements StatementExecutor<ExportStatement> 
         var spec = new ExportSpec(
                 UUID.randomUUID().toString(),
                 properties.directoryUri(),
+                properties.getStoreName(),
                 cipher.encryptValues(properties.sourceProperties(), _ -> true),
                 authorizePath(properties, context),
                 properties.codec(),
@@ -148,7 +171,11 @@ public final class ExportExecutor implements StatementExecutor<ExportStatement> 
                     "Access denied: user '%s' may export only to the directory DATABASE/TABLE under the import directory, with LOAD on that table or database"
                             .formatted(account.name()));
         }
-        return SourceScope.of(account, databaseName, tableName);
+        // Grants ignore the letter case, but directories do not.
+        String createdDatabaseName = context.readDatabase(databaseName).name();
+        return account.hasPrivilege(Privilege.LOAD, databaseName, Grant.ALL)
+                ? new SourceScope(createdDatabaseName, Grant.ALL)
+                : new SourceScope(createdDatabaseName, context.readCatalog().getTable(databaseName, tableName).getName());
     }
 
     private List<UploadedFile> writeOnReplicas(ExportSpec spec, DivisibleResult rows, StatementContext context) {

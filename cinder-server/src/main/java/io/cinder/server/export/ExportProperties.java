@@ -3,6 +3,7 @@ package io.cinder.server.export;
 import static io.cinder.format.OptionReader.checkOption;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Enums;
 import com.google.common.collect.Maps;
@@ -74,5 +75,11 @@ record ExportProperties(
                 requireNonNull(codec),
                 isSingleFile ? Long.MAX_VALUE : fileBytes,
                 isSingleFile);
+    }
+
+    /// Returns the endpoint and the bucket, or nothing for the import directory.
+    String getStoreName() {
+        String bucket = Splitter.on('/').splitToList(directoryUri).get(2);
+        return String.join("", Maps.filterKeys(sourceProperties, name -> name.toLowerCase(Locale.ROOT).endsWith("endpoint")).values()) + bucket;
     }
 }

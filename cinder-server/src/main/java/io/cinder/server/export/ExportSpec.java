@@ -11,11 +11,13 @@ import java.util.function.BooleanSupplier;
 ///
 /// @param exportId is part of the name of each file
 /// @param directoryUri ends with a slash
+/// @param storeName see [ExportProperties#getStoreName]
 /// @param sourceProperties encrypted; empty for the import directory
 /// @param targetFileBytes a file ends with the first row group that reaches this size
 record ExportSpec(
         String exportId,
         String directoryUri,
+        String storeName,
         Map<String, String> sourceProperties,
         SourceScope scope,
         ParquetWriter.Codec codec,

@@ -145,7 +145,7 @@ class PartDispatcherTest {
                         false))
                 .toList();
         var rows = new DivisibleResult(List.of(), new PlanNode.Gather("t", new PlanNode.SingleRow(), 4), targets);
-        var spec = new ExportSpec("id", "file:///d/", Map.of(), SourceScope.CLUSTER, ParquetWriter.Codec.SNAPPY, 1);
+        var spec = new ExportSpec("id", "file:///d/", "", Map.of(), SourceScope.CLUSTER, ParquetWriter.Codec.SNAPPY, 1);
         var directory = new PartDispatcher.Nodes() {
             @Override
             public Optional<Address> findAddress(NodeId nodeId) {

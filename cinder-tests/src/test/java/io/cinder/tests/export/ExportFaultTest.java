@@ -80,6 +80,10 @@ class ExportFaultTest {
                 Future<RawResponse> response =
                         clients.submit(() -> cluster.sendRequest(0, RawRequest.ofSql(database, export)));
                 Waits.waitUntil("a writer waits for the store", TestCluster.TIMEOUT, isHung::get);
+                Path otherStore = cluster.getLocalCluster().getImportDirectory().resolve("other-" + isSingleFile);
+                cluster.sendRequest(0, RawRequest.ofSql(database, ExportTest.formatExport(otherStore, "", "SELECT * FROM sales")))
+                        .requireSuccess("An export to another store");
+                assertThat(response).isNotDone();
 
                 String sessionId = cluster.queryRows(database, "SHOW FULL PROCESSLIST").stream()
                         .filter(row -> row.contains("INSERT INTO FILES"))
@@ -89,11 +93,11 @@ class ExportFaultTest {
                 cluster.getClient().executeStatement(database, "KILL QUERY " + sessionId);
 
                 assertThat(response.get(45, TimeUnit.SECONDS).body()).contains("QUERY_CANCELLED");
-                Path directory = cluster.getLocalCluster().getImportDirectory().resolve("single-" + isSingleFile);
-                cluster.sendRequest(
-                                0,
-                                RawRequest.ofSql(
-                                        database, ExportTest.formatExport(directory, "", "SELECT * FROM sales")))
+                // The next export needs the writers of that store, whose earlier requests still hang.
+                store.setFault(_ -> FaultyStore.Action.FORWARD);
+                String nextExport = export.replace("cold/sales", "cold/next-" + isSingleFile);
+                clients.submit(() -> cluster.sendRequest(0, RawRequest.ofSql(database, nextExport)))
+                        .get(60, TimeUnit.SECONDS)
                         .requireSuccess("The next export");
                 store.clearFaults();
             }
