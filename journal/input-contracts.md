@@ -14,8 +14,8 @@ After `ADD COLUMN tax, DROP COLUMN discount`, an unchanged CSV stored the discou
 | Store whether the list has grown, shrunk or both | Built. A list that only grows, or only shrinks, never repeats a length. |
 
 The state belongs to the name, because clients address that: a swap with a rebuilt table moves columns as well. The rule refuses more than
-it must after a column is added and dropped again. It does not cover `DROP TABLE` followed by `CREATE TABLE`, which is how most tables are
-changed during development.
+it must after a column is added and dropped again. `DROP TABLE` followed by `CREATE TABLE` is how most tables are changed during development, and
+was first left out. It now counts in the one case that loads wrong rows of the same kind: an equal number of columns, of which one has moved.
 
 ## Headers that a proxy drops
 

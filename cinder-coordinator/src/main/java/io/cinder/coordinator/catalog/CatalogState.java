@@ -2,6 +2,7 @@ package io.cinder.coordinator.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.BinaryOperator;
 import io.cinder.coordinator.consensus.GroupRecovery;
 import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.coordinator.machine.RecordType;
@@ -246,14 +247,24 @@ public final class CatalogState {
     private TableDefinition createRenamedDefinition(TableState table, String name) {
         TableDescriptor current = table.getDescriptor();
         TableDefinition renamed = current.definition().renameTable(name, store.getFeatureLevel(), store.getLogIndex());
-        // The last step of CREATE TABLE AS is a rename, but that statement defines its order.
+        // The last step of CREATE TABLE AS is a rename.
         return StagingTable.findTimeout(current.getName()).isPresent()
-                ? renamed
+                ? recordCreatedColumnOrder(current.databaseId(), renamed)
                 : recordColumnOrder(current.databaseId(), renamed);
     }
 
     /// Returns `definition` with the [ColumnOrder] that results from receiving the loads of the last table of its name.
     private TableDefinition recordColumnOrder(DatabaseId databaseId, TableDefinition definition) {
+        return recordColumnOrder(databaseId, definition, ColumnOrder::recordChange);
+    }
+
+    /// Like [#recordColumnOrder], for a table that is being created.
+    public TableDefinition recordCreatedColumnOrder(DatabaseId databaseId, TableDefinition definition) {
+        return recordColumnOrder(databaseId, definition, ColumnOrder::recordCreation);
+    }
+
+    private TableDefinition recordColumnOrder(
+            DatabaseId databaseId, TableDefinition definition, BinaryOperator<TableDefinition> recordChange) {
         if (!Feature.INPUT_CONTRACTS.isEnabled(store.getFeatureLevel())) {
             return definition;
         }
@@ -264,7 +275,7 @@ public final class CatalogState {
                         && getLastUseIndex(other, name) > 0)
                 .max(Comparator.comparingLong(other -> getLastUseIndex(other, name)))
                 .map(previous ->
-                        ColumnOrder.recordChange(previous.getDescriptor().definition(), definition))
+                        recordChange.apply(previous.getDescriptor().definition(), definition))
                 .orElse(definition);
     }
 

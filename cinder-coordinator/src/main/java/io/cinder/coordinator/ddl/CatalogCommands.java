@@ -136,7 +136,7 @@ public final class CatalogCommands {
         }
         CatalogLimits.checkNewTable(catalog.getCatalog(), definition);
         allocator.checkCapacity(definition, 1);
-        TableState table = catalog.addTable(databaseId, definition);
+        TableState table = catalog.addTable(databaseId, catalog.recordCreatedColumnOrder(databaseId, definition));
         if (definition.schema().partitioning() == null) {
             allocator.createPartition(table, Partitioning.DEFAULT_PARTITION_KEY);
         }

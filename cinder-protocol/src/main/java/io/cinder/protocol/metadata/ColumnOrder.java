@@ -1,5 +1,6 @@
 package io.cinder.protocol.metadata;
 
+import java.util.stream.IntStream;
 import com.google.common.base.Ascii;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -42,6 +43,18 @@ public enum ColumnOrder {
         properties.put(PROPERTY, result.name().toLowerCase(Locale.ROOT));
         properties.remove(PROPERTY, CONFIRMED_VALUE);
         return new TableDefinition(next.name(), next.schema(), next.replicaCount(), properties);
+    }
+
+    /// Like [#recordChange], for a new table with the name of the dropped `previous`. A name is often reused for unrelated
+    /// rows, so this counts only a list of the same length in which a column has moved, or which is unchanged.
+    public static TableDefinition recordCreation(TableDefinition previous, TableDefinition created) {
+        List<String> previousNames = listNames(previous);
+        List<String> names = listNames(created);
+        boolean hasMovedColumn = previousNames.size() == names.size()
+                && IntStream.range(0, names.size())
+                        .anyMatch(index -> !names.get(index).equals(previousNames.get(index))
+                                && previousNames.contains(names.get(index)));
+        return hasMovedColumn || names.equals(previousNames) ? recordChange(previous, created) : created;
     }
 
     /// Throws if the fields of a load without column names could be those of an earlier list of columns.

@@ -43,6 +43,9 @@ class ColumnOrderTest {
                 "ALTER TABLE sales SWAP WITH other",
                 "ALTER TABLE sales RENAME old; ALTER TABLE other RENAME sales",
                 "DROP TABLE sales; ALTER TABLE other RENAME sales",
+                "DROP TABLE sales; CREATE TABLE sales LIKE other",
+                "DROP TABLE sales; CREATE TABLE sales LIKE other; DROP TABLE sales; CREATE TABLE sales LIKE other",
+                "DROP TABLE sales; CREATE TABLE sales AS SELECT * FROM other",
                 "DROP TABLE other; DROP TABLE sales; RECOVER TABLE other AS sales",
                 EXCHANGE + "; CREATE TABLE copy LIKE sales; ALTER TABLE sales SWAP WITH copy"
             })
@@ -103,6 +106,16 @@ class ColumnOrderTest {
 
         assertThatThrownBy(() -> pushRows("1,100,7", Map.of())).hasMessageContaining("column_order");
         executeStatements("INSERT INTO other VALUES (1, 100, 7)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id INT, discount INT, amount INT", "id INT, units INT, price INT"})
+    void acceptsLoadsIntoCreatedTableWhoseColumnsHaveNotMoved(String columns) {
+        executeStatements("DROP TABLE sales; CREATE TABLE sales (%s) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 1".formatted(columns));
+
+        pushRows("1,5,100", Map.of());
+
+        assertThat(cluster.queryRows(database, "SELECT * FROM sales")).containsExactly("1|5|100");
     }
 
     @Test
