@@ -26,7 +26,14 @@ A load tablet whose rows are all [rewritten](../bucket-rewrite.md) has versions 
 
 The first guess was that there were too many tablets. This seed had started only 23 moves when it timed out.
 
-## Result
+## Small tablets moved two a second
+
+Seeds 18400232 and 18400237, which were first blamed on splits of key tables. A trace of the log's commands showed otherwise. A node that
+had been paused for 13 s was evacuated, and the rebalancer then refilled it with tablets of a few hundred bytes. Its quota was one move, and
+a move takes a pass and a heartbeat whatever its size. A real cluster has such tablets too: every one that is rewritten or tiered.
+Balancing may now run four times as many moves of tablets below 1 MiB. Only the second seed still failed at the commit that was traced.
+
+## Result of the first two changes
 
 With both changes, the first 1,000 seeds from 3001 pass, and so do seeds 1 to 500 with `--rewrites`, which have 10,701 rewrites. The first change
-alone fixed its five seeds, and not seed 257. Emptied tablets are still moved one at a time for each node.
+alone fixed its five seeds, and not seed 257.

@@ -2,6 +2,7 @@ package io.cinder.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
@@ -55,6 +56,21 @@ class RebalancingTest {
         added.maxReportedIndex = 0;
         cluster.advanceSeconds(30);
         assertThat(added.readAssignments().assignments()).hasSize(1);
+    }
+
+    @Test
+    void movesSeveralSmallTabletsAtOnce() {
+        for (ScriptedNode node : cluster.nodes) {
+            node.sizeReport = new Heartbeat.SizeReport(
+                    Long.MAX_VALUE,
+                    node.readAssignments().assignments().stream()
+                            .map(assignment -> new Heartbeat.ReplicaSize(assignment.tabletId(), 1_000))
+                            .toList());
+        }
+        ScriptedNode added = addNode();
+        added.maxReportedIndex = 0;
+        cluster.advanceSeconds(30);
+        assertThat(added.readAssignments().assignments()).hasSize(4);
     }
 
     @Test

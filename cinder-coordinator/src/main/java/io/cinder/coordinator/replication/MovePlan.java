@@ -33,6 +33,9 @@ public final class MovePlan {
     /// Keeps one pass's commands within a few milliseconds.
     public static final int TARGET_COMMANDS_PER_PASS = 512;
 
+    /// Copying less takes a small part of the heartbeat that reports it.
+    private static final long SMALL_TABLET_BYTES = 1 << 20;
+
     /// Decommissioning may use half of a node's quota and balancing a quarter, so that a rebuild never waits for them.
     public enum Reason {
         REBUILD(1),
@@ -87,7 +90,7 @@ public final class MovePlan {
                     iterator.remove();
                     removedCount++;
                     moves.remove(move.tablet().getId(), move);
-                } else if (incomingCounts.count(move.targetId()) < getQuota(move.reason())) {
+                } else if (incomingCounts.count(move.targetId()) < getQuota(move)) {
                     incomingCounts.add(move.targetId());
                     commands.add(new ReplicaMoves.StartMove(move.tablet().getId(), move.sourceId(), move.targetId()));
                 } else {
@@ -97,6 +100,13 @@ public final class MovePlan {
         }
         queues.values().removeIf(Queue::isEmpty);
         return commands;
+    }
+
+    /// Balancing may use the whole quota for small tablets, because a rebuild waits for them only until the next
+    /// heartbeat.
+    private int getQuota(Move move) {
+        boolean isBrief = move.reason() == Reason.BALANCE && usage.isSmallerThan(move.tablet(), SMALL_TABLET_BYTES);
+        return getQuota(move.reason()) * (isBrief ? Reason.BALANCE.quotaDivisor : 1);
     }
 
     int getQuota(Reason reason) {

@@ -68,6 +68,13 @@ public final class UsageTracker implements TabletDirectory.HolderListener {
         return known == null ? Usage.NONE : decayUsage(known.sample());
     }
 
+    /// Returns false if `tablet` has versions, and no replica has reported its size.
+    public boolean isSmallerThan(TabletState tablet, long sizeBytes) {
+        return tabletSamples.containsKey(tablet.getId())
+                ? getUsage(tablet).sizeBytes() < sizeBytes
+                : tablet.getVersion() == 0;
+    }
+
     public Usage sumUsage(Collection<TabletState> group) {
         return group.stream().map(this::getUsage).reduce(Usage.NONE, Usage::add);
     }
