@@ -70,6 +70,21 @@ The first times include compilation, and both the machine's other load. No task 
 - In the verifier's first run, 74 queries failed although the store worked, mostly after restarts. The timeout included loading the client's classes, and
   the probe's was too short for the overloaded machine. Without the former, and with 2 s for the latter, none failed. The times of the outage above are from before that.
 - A damaged small file kept its tablet's late rows from moving, because each move tried to replace it.
+- With all 520,000 tablets moved, the stop check counted 85 tablets at risk for one rack. Any assignment made a replica incomplete
+  until its next heartbeat, although most only announce rows to discard or a peer's move. The first guess was the discards alone, and a small test still counted four
+  tablets that the rebalancer was moving. Only the assignment that creates a replica now counts at once, and the others after a second, like commits.
+
+## Recovery from an old disk
+
+The recovered state named replicas that had discarded their rows, and files that were replaced. `FileRecovery` now finds the files.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How a file describes itself | The name of an empty object, written after the read-back | A trailer in the file: a write whose read-back failed would look valid, and each file would cost a read. |
+| What the tablet gets | A copy in the new epoch | The found file itself: it can hold rows of lost versions, which no purge could erase, and a paused node may still delete it. |
+| Purges meanwhile | Refused | Waiting: the table's earlier purge index, which tells stale files from usable ones, would have to be stored. |
+
+Rows that a lost rewrite put into bucket tablets, and files in a resource that the disk never had, are not recovered.
 
 ## What remains
 
@@ -79,5 +94,3 @@ The first times include compilation, and both the machine's other load. No task 
 - After any revert or delete, the next backup reads the version tables of all remote files of that table, and the columns of the deletes.
 - A purge empties the caches of all tables.
 - No remote file has had more than one object on a real store, and nothing ran against Amazon S3 or with TLS.
-- With all 520,000 tablets moved, the stop check of `LeaderWorkScenario` counted 85 tablets at risk for one rack, and none with 10,000 moved. The cause
-  was not found. The full move now runs in a benchmark of its own, without that check.

@@ -2,12 +2,12 @@ package io.cinder.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.membership.CountTabletsAtRisk;
 import io.cinder.protocol.membership.FeatureLevel;
 import io.cinder.protocol.membership.GetClusterStatus;
+import io.cinder.protocol.membership.Heartbeat;
 import io.cinder.protocol.membership.NodeMembership;
 import io.cinder.protocol.membership.RegisterNode;
 import io.cinder.protocol.membership.SetNodeMembership;

@@ -54,7 +54,7 @@ public record PlacementTasks(
                 catalog,
                 tablets,
                 term.getService(HeartbeatTracker.class),
-                ReplicaCompleteness.createFactory(term, nodes, feed),
+                ReplicaCompleteness.createFactory(term, nodes, tablets, feed),
                 term.getService(UsageTracker.class),
                 term.getService(MovePlan.class),
                 term.config().nodeTimeout());
@@ -65,7 +65,7 @@ public record PlacementTasks(
                 nodes,
                 tablets,
                 transactions,
-                ReplicaCompleteness.createFactory(term, nodes, feed),
+                ReplicaCompleteness.createFactory(term, nodes, tablets, feed),
                 term.getService(MovePlan.class),
                 term.config().tabletRemovalDelay());
     }
@@ -73,7 +73,7 @@ public record PlacementTasks(
     private CompletableFuture<CountTabletsAtRisk.Response> countTabletsAtRisk(
             LeaderContext term, CountTabletsAtRisk request) {
         ReplicaCompleteness completeness =
-                ReplicaCompleteness.createFactory(term, nodes, feed).get();
+                ReplicaCompleteness.createFactory(term, nodes, tablets, feed).get();
         return new StopCheck(nodes, tablets, term.getService(HeartbeatTracker.class), completeness)
                 .countTabletsAtRisk(request.nodeNames(), term.executor());
     }

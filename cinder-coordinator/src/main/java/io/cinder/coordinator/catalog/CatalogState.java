@@ -2,7 +2,6 @@ package io.cinder.coordinator.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.BinaryOperator;
 import io.cinder.coordinator.consensus.GroupRecovery;
 import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.coordinator.machine.RecordType;
@@ -30,6 +29,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -274,8 +274,7 @@ public final class CatalogState {
                         && (!other.getStored().dropped() || isRetained(other))
                         && getLastUseIndex(other, name) > 0)
                 .max(Comparator.comparingLong(other -> getLastUseIndex(other, name)))
-                .map(previous ->
-                        recordChange.apply(previous.getDescriptor().definition(), definition))
+                .map(previous -> recordChange.apply(previous.getDescriptor().definition(), definition))
                 .orElse(definition);
     }
 

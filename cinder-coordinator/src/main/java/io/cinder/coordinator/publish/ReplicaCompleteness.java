@@ -5,6 +5,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.machine.LeaderContext;
 import io.cinder.coordinator.node.HeartbeatTracker;
@@ -36,6 +37,7 @@ public final class ReplicaCompleteness {
     private static final int MAX_COUNTED_BINDINGS = 10_000;
 
     private final NodeRegistry nodes;
+    private final TabletDirectory tablets;
     private final PublishFeed feed;
     private final HeartbeatTracker heartbeats;
     private final PreparedParts preparedParts;
@@ -45,11 +47,13 @@ public final class ReplicaCompleteness {
 
     private ReplicaCompleteness(
             NodeRegistry nodes,
+            TabletDirectory tablets,
             PublishFeed feed,
             HeartbeatTracker heartbeats,
             PreparedParts preparedParts,
             long logTimeMillis) {
         this.nodes = nodes;
+        this.tablets = tablets;
         this.feed = feed;
         this.heartbeats = heartbeats;
         this.preparedParts = preparedParts;
@@ -60,11 +64,11 @@ public final class ReplicaCompleteness {
 
     /// Returns a function that assesses the replicas at the time of each call.
     public static Supplier<ReplicaCompleteness> createFactory(
-            LeaderContext term, NodeRegistry nodes, PublishFeed feed) {
+            LeaderContext term, NodeRegistry nodes, TabletDirectory tablets, PublishFeed feed) {
         HeartbeatTracker heartbeats = term.getService(HeartbeatTracker.class);
         PreparedParts preparedParts = term.getService(PreparedParts.class);
         return () -> new ReplicaCompleteness(
-                nodes, feed, heartbeats, preparedParts, term.batcher().getLogTimeMillis());
+                nodes, tablets, feed, heartbeats, preparedParts, term.batcher().getLogTimeMillis());
     }
 
     public boolean isComplete(NodeId nodeId, TabletId tabletId) {
@@ -140,8 +144,8 @@ public final class ReplicaCompleteness {
         return tabletsWithMissingVersions.computeIfAbsent(
                 nodeId,
                 _ -> findGapReport(nodeId)
-                        .flatMap(report ->
-                                findUnreportedItems(nodeId, report).flatMap(items -> collectTabletIds(report, items))));
+                        .flatMap(report -> findUnreportedItems(nodeId, report)
+                                .flatMap(items -> collectTabletIds(nodeId, report, items))));
     }
 
     /// Release 0.2.0 reports only the gaps of a checkpoint, so events that a silent node missed count until it writes
@@ -156,19 +160,21 @@ public final class ReplicaCompleteness {
         return isCatchingUp ? undurableItems : feed.findItemsAfter(nodeId, heartbeat.appliedIndex());
     }
 
-    private Optional<Set<TabletId>> collectTabletIds(NodeReport report, List<PublishFeed.Item> unreportedItems) {
+    private Optional<Set<TabletId>> collectTabletIds(
+            NodeId nodeId, NodeReport report, List<PublishFeed.Item> unreportedItems) {
         var tabletIds = new HashSet<>(report.getTabletIdsWithGap());
         int bindingCount = 0;
         for (PublishFeed.Item item : unreportedItems) {
             if (bindingCount > MAX_COUNTED_BINDINGS) {
                 return Optional.empty();
             }
+            boolean isOverdue = logTimeMillis - item.stamp().logTimeMillis() > MAX_EVENT_AGE_MILLIS;
             if (item.event() instanceof PublishEvent.ReplicasAssigned assigned) {
                 assigned.assignments().stream()
-                        .filter(assignment -> assignment.version() > 0)
+                        .filter(assignment -> assignment.version() > 0
+                                && (isOverdue || createsReplica(item, nodeId, assignment.tabletId())))
                         .forEach(assignment -> tabletIds.add(assignment.tabletId()));
-            } else if (item.event() instanceof PublishEvent.TransactionCommitted committed
-                    && logTimeMillis - item.stamp().logTimeMillis() > MAX_EVENT_AGE_MILLIS) {
+            } else if (item.event() instanceof PublishEvent.TransactionCommitted committed && isOverdue) {
                 bindingCount += committed.bindings().size();
                 committed
                         .bindings()
@@ -176,5 +182,13 @@ public final class ReplicaCompleteness {
             }
         }
         return Optional.of(tabletIds);
+    }
+
+    /// The other assignments tell a replica of its peers' moves, of rows to discard, or of a commit that it must pull.
+    private boolean createsReplica(PublishFeed.Item assignment, NodeId nodeId, TabletId tabletId) {
+        return tablets.findTablet(tabletId)
+                .flatMap(tablet -> tablet.getPlacement().findHolder(nodeId))
+                .filter(holder -> holder.assignmentIndex() < assignment.stamp().logIndex())
+                .isEmpty();
     }
 }

@@ -62,7 +62,7 @@ public final class StatusReporter {
                         catalog,
                         tablets,
                         term.getService(HeartbeatTracker.class),
-                        ReplicaCompleteness.createFactory(term, nodes, feed),
+                        ReplicaCompleteness.createFactory(term, nodes, tablets, feed),
                         term));
     }
 

@@ -3,9 +3,9 @@ package io.cinder.coordinator.tiering;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.cinder.coordinator.catalog.PartitionState;
+import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
-import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.machine.LeaderContext;
 import io.cinder.coordinator.node.NodeRecord;
 import io.cinder.core.error.CinderException;
@@ -128,7 +128,9 @@ final class FileRecovery {
 
     /// Returns whether a further step is needed.
     private CompletableFuture<Boolean> recoverNextFile(NodeRecord node, TabletState tablet) {
-        if (!tablet.getPartition().isRetained() || tablet.getVersion() == 0 || term.batcher().hasEnded()) {
+        if (!tablet.getPartition().isRetained()
+                || tablet.getVersion() == 0
+                || term.batcher().hasEnded()) {
             return CompletableFuture.completedFuture(false);
         }
         var request = new ListRemoteFiles(tablet.getId(), state.policies.listInheritedResourceIds());
@@ -163,12 +165,15 @@ final class FileRecovery {
     /// A file from before the table's last purge may have rows whose removals are released.
     private List<RemoteRange> selectUsableVersions(TabletState tablet, List<RemoteRange> found) {
         return found.stream()
-                .filter(file -> file.purgeIndex() >= tablet.getPartition().getTable().getPurgeIndex())
+                .filter(file ->
+                        file.purgeIndex() >= tablet.getPartition().getTable().getPurgeIndex())
                 .map(file -> file.withVersions(
                         file.firstVersion(),
                         Math.min(
                                 file.lastVersion(),
-                                state.versions.findLastVersionOfEpoch(tablet, file.epoch()).orElse(0L))))
+                                state.versions
+                                        .findLastVersionOfEpoch(tablet, file.epoch())
+                                        .orElse(0L))))
                 .toList();
     }
 

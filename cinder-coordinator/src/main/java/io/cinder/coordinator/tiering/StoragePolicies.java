@@ -79,7 +79,9 @@ public final class StoragePolicies {
 
     /// Returns the resources from before the current cluster epoch.
     List<Long> listInheritedResourceIds() {
-        return resources.keySet().stream().filter(id -> id < store.getEpochBaseId()).toList();
+        return resources.keySet().stream()
+                .filter(id -> id < store.getEpochBaseId())
+                .toList();
     }
 
     /// A restored table can name a policy that this cluster lacks, and then keeps its rows.

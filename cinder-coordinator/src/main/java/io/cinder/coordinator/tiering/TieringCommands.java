@@ -1,26 +1,26 @@
 package io.cinder.coordinator.tiering;
 
-import io.cinder.protocol.correction.PurgeHistory;
-import io.cinder.core.error.ErrorCode;
-import io.cinder.core.error.CinderException;
-import io.cinder.coordinator.machine.StoredCounter;
-import io.cinder.coordinator.catalog.TabletVersions;
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
+import io.cinder.coordinator.catalog.TabletVersions;
 import io.cinder.coordinator.correction.RowRemovals;
 import io.cinder.coordinator.machine.EntryStamp;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.StateStore;
+import io.cinder.coordinator.machine.StoredCounter;
 import io.cinder.coordinator.node.NodeRegistry;
 import io.cinder.coordinator.publish.PublishFeed;
 import io.cinder.coordinator.usage.UsageTracker;
 import io.cinder.core.codec.TypeId;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.NodeId;
 import io.cinder.core.id.TableId;
 import io.cinder.core.id.TabletId;
 import io.cinder.protocol.coordinator.Command;
+import io.cinder.protocol.correction.PurgeHistory;
 import io.cinder.protocol.metadata.RemoteRange;
 import io.cinder.protocol.rpc.Empty;
 import io.cinder.protocol.tiering.ReadRemotePurge;
@@ -99,7 +99,8 @@ public final class TieringCommands {
         handlers.addInternalCommand(ForgetFile.class, this::forgetFile);
         handlers.addInternalCommand(DiscardMovedRows.class, this::discardMovedRows);
         handlers.addInternalCommand(
-                InheritFiles.class, command -> command.files().forEach(file -> files.inheritFile(command.tableId(), file)));
+                InheritFiles.class,
+                command -> command.files().forEach(file -> files.inheritFile(command.tableId(), file)));
         handlers.addInternalCommand(FinishFileRecovery.class, _ -> recoveredEpoch.advanceTo(store.getEpoch()));
         handlers.addPrecondition(PurgeHistory.class, _ -> checkFilesAreRecovered());
         handlers.addRead(

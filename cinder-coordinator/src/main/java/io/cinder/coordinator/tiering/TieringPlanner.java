@@ -1,6 +1,5 @@
 package io.cinder.coordinator.tiering;
 
-import java.util.concurrent.CompletableFuture;
 import io.cinder.coordinator.catalog.TableState;
 import io.cinder.coordinator.catalog.TabletDirectory;
 import io.cinder.coordinator.catalog.TabletState;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -121,7 +121,8 @@ public final class TieringPlanner implements LeaderTask {
         }
         Optional<RemoteRange> unpurged = CooldownScanner.findUnpurgedRange(tablet);
         if (unpurged.isPresent()) {
-            return unpurged.map(range -> createTask(tablet, List.of(range), range.lastVersion(), range.resourceId(), /* isRecovery= */ false));
+            return unpurged.map(range -> createTask(
+                    tablet, List.of(range), range.lastVersion(), range.resourceId(), /* isRecovery= */ false));
         }
         // The reported size would include the rows of the previous move.
         if (candidate.dueVersion() <= tablet.getLastMovedVersion()
@@ -131,7 +132,11 @@ public final class TieringPlanner implements LeaderTask {
         return state.policies
                 .findPolicy(tablet.getPartition().getTable())
                 .map(policy -> createTask(
-                        tablet, selectReplacedRanges(tablet, policy), candidate.dueVersion(), policy.resourceId(), /* isRecovery= */ false));
+                        tablet,
+                        selectReplacedRanges(tablet, policy),
+                        candidate.dueVersion(),
+                        policy.resourceId(),
+                        /* isRecovery= */ false));
     }
 
     private List<RemoteRange> selectReplacedRanges(TabletState tablet, StoragePolicy policy) {
@@ -168,7 +173,8 @@ public final class TieringPlanner implements LeaderTask {
                 table.getDescriptor().getSchema(),
                 RowRemoval.selectForTablet(
                         state.removals.getRemovalsAt(table.getId(), file.purgeIndex()), tablet.getId()),
-                state.removals.getLastRemovalIndex(table.getId(), file.purgeIndex()), isRecovery);
+                state.removals.getLastRemovalIndex(table.getId(), file.purgeIndex()),
+                isRecovery);
     }
 
     /// Returns the live nodes that can read all rows of `file`, in random order.
@@ -204,7 +210,9 @@ public final class TieringPlanner implements LeaderTask {
             NodeRecord writer, TabletState tablet, List<RemoteRange> sources, List<RemoteRange> replaced) {
         RemoteRange last = sources.getLast();
         return writeFile(
-                writer, createTask(tablet, sources, last.lastVersion(), last.resourceId(), /* isRecovery= */ true), replaced);
+                writer,
+                createTask(tablet, sources, last.lastVersion(), last.resourceId(), /* isRecovery= */ true),
+                replaced);
     }
 
     /// The [RemoteCleaner] aborts a file whose write fails.

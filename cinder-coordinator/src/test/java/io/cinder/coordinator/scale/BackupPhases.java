@@ -36,11 +36,15 @@ final class BackupPhases {
         this.table = table;
     }
 
-    void backUpTable() {
-        cluster.nodes.forEach(node -> node.setTaskRunner(SLOT_COUNT, TASK_DURATION, this::runTask));
+    void createRepository() {
         UUID id = cluster.createRequestId();
         cluster.call(new CreateRepository(id, new Repository("nightly", "file:///nightly", Map.of(), id, false)));
-        cluster.call(createBackup());
+    }
+
+    void backUpTable() {
+        cluster.nodes.forEach(node -> node.setTaskRunner(SLOT_COUNT, TASK_DURATION, this::runTask));
+        createRepository();
+        submitBackup(List.of(table));
         cluster.advanceSeconds(1);
         cluster.startTerm();
         cluster.waitUntil(1, () -> readLastJob().state() == BackupJobStatus.State.FINISHED);
@@ -61,7 +65,7 @@ final class BackupPhases {
     /// Cancels the backup once it has run tasks under two leaders.
     void startBackup(int expectedTabletCount) {
         cluster.nodes.forEach(node -> node.setTaskRunner(SLOT_COUNT, TASK_DURATION, this::runTask));
-        cluster.call(createBackup());
+        submitBackup(List.of(table));
         cluster.advanceSeconds(1);
         cluster.startTerm();
         cluster.waitUntil(1, () -> readLastJob().progress().completedTaskCount() > 10_000);
@@ -71,15 +75,18 @@ final class BackupPhases {
 
     /// Runs a whole backup, and returns the number of tablets in its manifest.
     int finishBackup() {
-        cluster.call(createBackup());
+        submitBackup(List.of(table));
         cluster.waitUntil(5, () -> readLastJob().state() == BackupJobStatus.State.FINISHED);
         return manifest.tables().getFirst().partitions().stream()
                 .mapToInt(partition -> partition.page().indexes().cardinality())
                 .sum();
     }
 
-    private SubmitBackup createBackup() {
-        return new SubmitBackup(cluster.createRequestId(), SPEC, List.of(table.descriptor.id()));
+    void submitBackup(List<LargeTable> tables) {
+        cluster.call(new SubmitBackup(
+                cluster.createRequestId(),
+                SPEC,
+                tables.stream().map(each -> each.descriptor.id()).toList()));
     }
 
     private FileTaskResult runTask(FileTask task) {
@@ -89,7 +96,7 @@ final class BackupPhases {
         return new FileTaskResult.FilesCopied(List.of("tablets/0123456789abcdef0123456789abcdef"), 1, 1, 1);
     }
 
-    private BackupJobStatus readLastJob() {
+    BackupJobStatus readLastJob() {
         return cluster.call(new ListBackupJobs()).jobs().getLast();
     }
 

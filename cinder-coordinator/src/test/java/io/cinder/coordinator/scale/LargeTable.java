@@ -40,23 +40,30 @@ final class LargeTable {
     private final MetadataClient metadata;
 
     LargeTable(LargeCluster cluster, MetadataClient metadata, String name, int bucketCount) {
+        this(cluster, metadata, defineTable(name, bucketCount));
+    }
+
+    LargeTable(LargeCluster cluster, MetadataClient metadata, TableDefinition definition) {
         this.cluster = cluster;
         this.metadata = metadata;
-        cluster.call(new CreateTable(
-                cluster.createRequestId(), LargeCluster.DATABASE, defineTable(name, bucketCount), false));
+        cluster.call(new CreateTable(cluster.createRequestId(), LargeCluster.DATABASE, definition, false));
         descriptor = cluster.simulation
                 .await(metadata.takeSnapshot(List.of(), LargeCluster.TIMEOUT))
                 .catalog()
-                .getTable(LargeCluster.DATABASE, name);
+                .getTable(LargeCluster.DATABASE, definition.name());
     }
 
     static TableDefinition defineTable(String name, int bucketCount) {
+        return defineTable(name, bucketCount, /* replicaCount= */ 3);
+    }
+
+    static TableDefinition defineTable(String name, int bucketCount, int replicaCount) {
         List<Column> columns = IntStream.range(0, 30)
                 .mapToObj(id -> new Column(id, "column_" + id, DataType.DATE, false))
                 .toList();
         var schema = new TableSchema(
                 1, columns, List.of(0), List.of(0), bucketCount, new Partitioning(0, PartitionUnit.DAY));
-        return new TableDefinition(name, schema, 3, Map.of());
+        return new TableDefinition(name, schema, replicaCount, Map.of());
     }
 
     /// Creates the next day with a load into all of its tablets.

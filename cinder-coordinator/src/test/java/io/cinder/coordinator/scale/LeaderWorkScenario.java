@@ -126,7 +126,12 @@ public final class LeaderWorkScenario implements Callable<List<String>> {
         backups.backUpTable();
         meter.measurePhase("all days", () -> IntStream.range(1, DAY_COUNT).forEach(_ -> sales.addDay()));
         measureRestart.accept("local");
-        meter.measurePhase("tiering", () -> new TieringPhases(cluster, sales).moveTablets(TABLET_COUNT));
+        meter.measurePhase(
+                "tiering",
+                () -> new TieringPhases(cluster, sales)
+                        .moveTablets(
+                                TABLET_COUNT,
+                                () -> assertThat(countTabletsAtRisk()).isZero()));
         measureRestart.accept("remote");
         meter.measurePhase("backup", () -> assertThat(backups.finishBackup()).isEqualTo(TABLET_COUNT));
         return meter.listViolations();

@@ -33,6 +33,11 @@ final class TieringPhases {
 
     /// Makes all days due at once, and removes the policy again once `tabletCount` tablets have moved.
     void moveTablets(int tabletCount) {
+        moveTablets(tabletCount, () -> {});
+    }
+
+    /// @param checkCluster runs each second while the replicas are told to discard their rows
+    void moveTablets(int tabletCount, Runnable checkCluster) {
         cluster.call(new StorageDdl.CreateResource(
                 cluster.createRequestId(), new StorageResource(0, "store", "s3://cold", Map.of()), false));
         cluster.call(
@@ -42,7 +47,10 @@ final class TieringPhases {
         cluster.startTerm();
         cluster.waitUntil(5, () -> writtenCount >= tabletCount && countRemoteTablets() >= tabletCount);
         setPolicy("");
-        cluster.advanceSeconds(30);
+        for (int second = 0; second < 30; second++) {
+            cluster.advanceSeconds(1);
+            checkCluster.run();
+        }
     }
 
     /// Requires that the table has been purged of all its partitions.

@@ -116,8 +116,7 @@ final class ScalarReaders {
     /// An int has the encoding of a long.
     private ValueReader createIntegerReader(Schema schema) {
         return switch (getLogicalName(schema)) {
-            case "date", "io.debezium.time.Date" ->
-                () -> text.appendDate(input.readInt());
+            case "date", "io.debezium.time.Date" -> () -> text.appendDate(input.readInt());
             case "time-millis" -> createTimeReader(3);
             case "time-micros" -> createTimeReader(6);
             case "timestamp-millis" -> createTimestampReader(3, true);

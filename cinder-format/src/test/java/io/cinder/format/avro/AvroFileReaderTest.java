@@ -216,8 +216,12 @@ class AvroFileReaderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"int, ffffffff0f, ffffffff1f, -2147483648", "long, ffffffffffffffffff01, 82808080808080808002, -9223372036854775808"})
-    void refusesIntegerWithMoreBitsThanItsType(String type, String widestHex, String overlongHex, String widestText) throws Exception {
+    @CsvSource({
+        "int, ffffffff0f, ffffffff1f, -2147483648",
+        "long, ffffffffffffffffff01, 82808080808080808002, -9223372036854775808"
+    })
+    void refusesIntegerWithMoreBitsThanItsType(String type, String widestHex, String overlongHex, String widestText)
+            throws Exception {
         var transcoder = new AvroTranscoder(createPlan(DataType.BIGINT));
         Schema schema = createSchema("'" + type + "'");
         byte[] bytes = HexFormat.of().parseHex(widestHex + overlongHex);

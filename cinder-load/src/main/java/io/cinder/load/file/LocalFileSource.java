@@ -2,7 +2,6 @@ package io.cinder.load.file;
 
 import static java.util.Objects.requireNonNull;
 
-import java.nio.file.LinkOption;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.system.DirectIo;
@@ -17,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardOpenOption;
@@ -94,7 +94,8 @@ final class LocalFileSource implements FileSource {
         Files.walkFileTree(
                 root, Set.of(FileVisitOption.FOLLOW_LINKS), pattern.getMaxDepth(), new SimpleFileVisitor<>() {
                     @Override
-                    public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) throws IOException {
+                    public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes)
+                            throws IOException {
                         checkLink(path);
                         return FileVisitResult.CONTINUE;
                     }
@@ -124,7 +125,8 @@ final class LocalFileSource implements FileSource {
                         boolean isAboveMatches = path.getNameCount() - root.getNameCount() < pattern.getMaxDepth();
                         if (isRestricted()
                                 && Files.isSymbolicLink(path)
-                                && (pattern.matchesPath(path.toString()) || (isAboveMatches && pattern.mayMatchBelow(path)))) {
+                                && (pattern.matchesPath(path.toString())
+                                        || (isAboveMatches && pattern.mayMatchBelow(path)))) {
                             checkResolvesInside(path, uri);
                         }
                     }
@@ -219,7 +221,9 @@ final class LocalFileSource implements FileSource {
         }
         checkInside(
                 Files.exists(ancestor)
-                        && ancestor.toRealPath().resolve(ancestor.relativize(path)).startsWith(resolveRoot()),
+                        && ancestor.toRealPath()
+                                .resolve(ancestor.relativize(path))
+                                .startsWith(resolveRoot()),
                 uri);
     }
 

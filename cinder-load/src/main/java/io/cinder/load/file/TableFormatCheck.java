@@ -1,6 +1,5 @@
 package io.cinder.load.file;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.CharMatcher;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /// Refuses wildcards over the data files of a Delta Lake, Iceberg or Hudi table. Its directory also holds the files
 /// that updates and deletes have replaced, and only its metadata tells them apart. One thread uses it.
@@ -76,7 +76,8 @@ final class TableFormatCheck {
         for (String directory = getParent(uri);
                 countSlashes(directory) >= ROOT_DEPTH && checkedDirectories.add(directory);
                 directory = getParent(directory)) {
-            Format format = listedDirectories.contains(directory) ? formatsByRoot.get(directory) : findFormat(directory);
+            Format format =
+                    listedDirectories.contains(directory) ? formatsByRoot.get(directory) : findFormat(directory);
             if (format != null) {
                 throw new CinderException(
                         ErrorCode.UNSUPPORTED,

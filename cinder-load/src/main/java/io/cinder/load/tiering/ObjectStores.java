@@ -1,12 +1,10 @@
 package io.cinder.load.tiering;
 
-import io.cinder.protocol.tiering.ListRemoteFiles;
-import io.cinder.core.id.TabletId;
-import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
 import io.cinder.load.file.FileChangedException;
@@ -15,6 +13,7 @@ import io.cinder.load.file.SourceOutageException;
 import io.cinder.load.file.TaskActivity;
 import io.cinder.protocol.metadata.RemoteRange;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.tiering.ListRemoteFiles;
 import io.cinder.protocol.tiering.ListStoragePolicies;
 import io.cinder.protocol.tiering.StorageResource;
 import io.cinder.storage.remote.RemoteStores;
@@ -24,6 +23,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -177,13 +177,14 @@ public final class ObjectStores implements RemoteStores {
 
     /// It belongs to the event loop.
     CompletableFuture<ListRemoteFiles.Response> listFiles(ListRemoteFiles request) {
-        return refreshStores().thenCompose(_ -> node.environment().workers().submit(WorkClass.REMOTE_IO, () -> {
-            List<RemoteRange> files = new ArrayList<>();
-            for (long resourceId : request.resourceIds()) {
-                files.addAll(listFiles(getStore(resourceId), request.tabletId()));
-            }
-            return new ListRemoteFiles.Response(files);
-        }));
+        return refreshStores()
+                .thenCompose(_ -> node.environment().workers().submit(WorkClass.REMOTE_IO, () -> {
+                    List<RemoteRange> files = new ArrayList<>();
+                    for (long resourceId : request.resourceIds()) {
+                        files.addAll(listFiles(getStore(resourceId), request.tabletId()));
+                    }
+                    return new ListRemoteFiles.Response(files);
+                }));
     }
 
     private List<RemoteRange> listFiles(Store store, TabletId tabletId) {
@@ -246,8 +247,7 @@ public final class ObjectStores implements RemoteStores {
     private Store getStore(long resourceId) {
         Store store = stores.get(resourceId);
         if (store == null) {
-            throw new CinderException(
-                    ErrorCode.SOURCE_UNAVAILABLE, "resourceId=%d was dropped".formatted(resourceId));
+            throw new CinderException(ErrorCode.SOURCE_UNAVAILABLE, "resourceId=%d was dropped".formatted(resourceId));
         }
         return store;
     }

@@ -1,22 +1,22 @@
 package io.cinder.load.tiering;
 
-import io.cinder.protocol.tiering.StorageResource;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
-import java.util.ArrayList;
 import io.cinder.load.file.FileSource;
 import io.cinder.load.file.FileUploads;
 import io.cinder.load.file.OutageRetries;
 import io.cinder.load.file.SourceOutageException;
 import io.cinder.protocol.fileload.SourceFile;
 import io.cinder.protocol.metadata.RemoteRange;
+import io.cinder.protocol.tiering.StorageResource;
 import io.cinder.storage.segment.SegmentOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 ///     LOCATION/TABLET_ID/FILE_ID/N    the bytes from `N * objectBytes` on
 ///     LOCATION/TABLET_ID/FILE_ID/verified-EPOCH-FIRST_VERSION-LAST_VERSION-PURGE_INDEX-SIZE_BYTES-INDEX_BYTES
 ///
-/// The second is empty, and follows the read-back. It describes the file to coordinators that have lost its log entries.
+/// The second is empty, and follows the read-back. It describes the file to coordinators that have lost its log
+/// entries.
 ///
 /// @param objectBytes the size of each object but the last
 record RemoteObjects(FileSource source, String location, RemoteRange file, long objectBytes) {
@@ -38,13 +39,15 @@ record RemoteObjects(FileSource source, String location, RemoteRange file, long 
     /// Returns the files of a tablet that have their marker and all their bytes.
     static List<RemoteRange> listVerifiedFiles(FileSource source, StorageResource resource, long tabletId)
             throws IOException {
-        List<SourceFile> objects = source.listFiles("%s/%d/*/*".formatted(resource.location(), tabletId), Integer.MAX_VALUE);
+        List<SourceFile> objects =
+                source.listFiles("%s/%d/*/*".formatted(resource.location(), tabletId), Integer.MAX_VALUE);
         Map<String, Long> sizesByDirectory = new HashMap<>();
         objects.forEach(object -> sizesByDirectory.merge(getParentUri(object), object.sizeBytes(), Long::sum));
         List<RemoteRange> files = new ArrayList<>();
         for (SourceFile object : objects) {
             Matcher marker = MARKER_PATH.matcher(object.uri());
-            if (marker.find() && Objects.equals(sizesByDirectory.get(getParentUri(object)), Long.valueOf(marker.group(6)))) {
+            if (marker.find()
+                    && Objects.equals(sizesByDirectory.get(getParentUri(object)), Long.valueOf(marker.group(6)))) {
                 files.add(new RemoteRange(
                         tabletId,
                         Long.parseUnsignedLong(marker.group(1), 16),

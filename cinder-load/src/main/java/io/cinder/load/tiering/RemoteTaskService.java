@@ -1,6 +1,5 @@
 package io.cinder.load.tiering;
 
-import io.cinder.protocol.tiering.ListRemoteFiles;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.runtime.Cancellable;
@@ -8,6 +7,7 @@ import io.cinder.core.runtime.Futures;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.protocol.metadata.RemoteRange;
 import io.cinder.protocol.node.NodeContext;
+import io.cinder.protocol.tiering.ListRemoteFiles;
 import io.cinder.protocol.tiering.PollRemoteTask;
 import io.cinder.protocol.tiering.RemoteTask;
 import io.cinder.protocol.tiering.StartRemoteTask;

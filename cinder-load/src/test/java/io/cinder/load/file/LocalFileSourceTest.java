@@ -111,7 +111,9 @@ class LocalFileSourceTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"parent/missing/*", "parent/missing.csv", "dangling", "dangling/*", "p*/missing/*", "d*/*", "d*"})
+    @ValueSource(
+            strings = {"parent/missing/*", "parent/missing.csv", "dangling", "dangling/*", "p*/missing/*", "d*/*", "d*"
+            })
     void restrictedSourceDeniesMissingOutsidePathLikeExistingOne(String pattern) throws IOException {
         Files.createSymbolicLink(importDirectory.resolve("day/late/parent"), importDirectory.resolve("day"));
         Files.createSymbolicLink(importDirectory.resolve("day/late/dangling"), importDirectory.resolve("missing"));
@@ -119,7 +121,8 @@ class LocalFileSourceTest {
 
         assertThatThrownBy(() -> source.listFiles("file://" + importDirectory + "/day/late/" + pattern, 100))
                 .hasMessageContaining("Access denied");
-        assertThat(source.listFiles("file://" + importDirectory + "/day/late/*.csv", 100)).hasSize(1);
+        assertThat(source.listFiles("file://" + importDirectory + "/day/late/*.csv", 100))
+                .hasSize(1);
     }
 
     @ParameterizedTest

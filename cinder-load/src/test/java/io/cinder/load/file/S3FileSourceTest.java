@@ -130,12 +130,14 @@ class S3FileSourceTest {
                 <Contents><Key>env=b/1.parquet</Key><Size>4</Size><ETag>a</ETag></Contents>
                 <Contents><Key>env=b/_delta_log/0.json</Key><Size>4</Size><ETag>a</ETag></Contents></ListBucketResult>""");
         // One for each format in the bucket's root.
-        listingPages.addAll(Collections.nCopies(3, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"));
+        listingPages.addAll(
+                Collections.nCopies(3, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"));
         var check = new TableFormatCheck(source);
         check.visitFiles("s3://exports/env=*/*.parquet", _ -> {});
 
         check.checkFile("s3://exports/env=a/1.parquet");
-        assertThatThrownBy(() -> check.checkFile("s3://exports/env=b/1.parquet")).hasMessageContaining("Delta Lake");
+        assertThatThrownBy(() -> check.checkFile("s3://exports/env=b/1.parquet"))
+                .hasMessageContaining("Delta Lake");
         assertThat(listingQueries).hasSize(4);
     }
 

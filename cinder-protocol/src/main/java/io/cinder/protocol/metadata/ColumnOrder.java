@@ -1,6 +1,5 @@
 package io.cinder.protocol.metadata;
 
-import java.util.stream.IntStream;
 import com.google.common.base.Ascii;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /// How the list of columns under a table's name has changed since its creation, or since a user last confirmed it.
 ///
@@ -45,7 +45,8 @@ public enum ColumnOrder {
         return new TableDefinition(next.name(), next.schema(), next.replicaCount(), properties);
     }
 
-    /// Like [#recordChange], for a new table with the name of the dropped `previous`. A name is often reused for unrelated
+    /// Like [#recordChange], for a new table with the name of the dropped `previous`. A name is often reused for
+    /// unrelated
     /// rows, so this counts only a list of the same length in which a column has moved, or which is unchanged.
     public static TableDefinition recordCreation(TableDefinition previous, TableDefinition created) {
         List<String> previousNames = listNames(previous);

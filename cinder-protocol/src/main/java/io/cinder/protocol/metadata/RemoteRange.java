@@ -58,7 +58,15 @@ public record RemoteRange(
 
     public RemoteRange withVersions(long newFirstVersion, long newLastVersion) {
         return new RemoteRange(
-                tabletId, fileId, resourceId, epoch, newFirstVersion, newLastVersion, purgeIndex, sizeBytes, indexBytes);
+                tabletId,
+                fileId,
+                resourceId,
+                epoch,
+                newFirstVersion,
+                newLastVersion,
+                purgeIndex,
+                sizeBytes,
+                indexBytes);
     }
 
     public RemoteRange withPurgeIndex(long newPurgeIndex) {

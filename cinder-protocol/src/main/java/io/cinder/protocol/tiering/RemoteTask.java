@@ -22,7 +22,8 @@ public sealed interface RemoteTask {
             List<RemoteRange> replacedRanges,
             TableSchema schema,
             List<RowRemoval> removals,
-            long minSnapshotIndex, boolean isRecovery)
+            long minSnapshotIndex,
+            boolean isRecovery)
             implements RemoteTask {}
 
     /// Ends this node's task that writes `file`, and then deletes all its objects.

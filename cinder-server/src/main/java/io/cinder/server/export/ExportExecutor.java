@@ -1,12 +1,8 @@
 package io.cinder.server.export;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Executor;
-import com.google.common.cache.LoadingCache;
-import com.google.common.cache.CacheLoader;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Lists;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -48,8 +44,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /// Runs `INSERT INTO FILES`, and the parts that the exports of other nodes assign to this one. Create it on the event
@@ -94,7 +92,9 @@ public final class ExportExecutor implements StatementExecutor<ExportStatement> 
         new PartService(
                 node.environment().scheduler(),
                 node.rpc(),
-                (part, cancellation) -> CompletableFuture.supplyAsync(() -> writePart(part, cancellation), writersByStore.getUnchecked(part.spec().storeName())));
+                (part, cancellation) -> CompletableFuture.supplyAsync(
+                        () -> writePart(part, cancellation),
+                        writersByStore.getUnchecked(part.spec().storeName())));
     }
 
     /// A writer blocks for the store, so it must not occupy a worker.
@@ -175,7 +175,9 @@ public final class ExportExecutor implements StatementExecutor<ExportStatement> 
         String createdDatabaseName = context.readDatabase(databaseName).name();
         return account.hasPrivilege(Privilege.LOAD, databaseName, Grant.ALL)
                 ? new SourceScope(createdDatabaseName, Grant.ALL)
-                : new SourceScope(createdDatabaseName, context.readCatalog().getTable(databaseName, tableName).getName());
+                : new SourceScope(
+                        createdDatabaseName,
+                        context.readCatalog().getTable(databaseName, tableName).getName());
     }
 
     private List<UploadedFile> writeOnReplicas(ExportSpec spec, DivisibleResult rows, StatementContext context) {

@@ -3,9 +3,9 @@ package io.cinder.server.export;
 import static io.cinder.format.OptionReader.checkOption;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Splitter;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Enums;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import io.cinder.format.OptionReader;
 import io.cinder.format.parquet.ParquetWriter;
@@ -80,6 +80,12 @@ record ExportProperties(
     /// Returns the endpoint and the bucket, or nothing for the import directory.
     String getStoreName() {
         String bucket = Splitter.on('/').splitToList(directoryUri).get(2);
-        return String.join("", Maps.filterKeys(sourceProperties, name -> name.toLowerCase(Locale.ROOT).endsWith("endpoint")).values()) + bucket;
+        return String.join(
+                        "",
+                        Maps.filterKeys(
+                                        sourceProperties,
+                                        name -> name.toLowerCase(Locale.ROOT).endsWith("endpoint"))
+                                .values())
+                + bucket;
     }
 }

@@ -67,7 +67,8 @@ public final class RemoteFileWriter {
     /// Returns false if the only replaced range has exactly the values that the file would have.
     public boolean isFileNeeded() {
         List<RemoteRange> replaced = task.replacedRanges();
-        return task.isRecovery() || replaced.size() != 1
+        return task.isRecovery()
+                || replaced.size() != 1
                 || replaced.getFirst().lastVersion() < task.file().lastVersion()
                 || snapshot.openSegments().stream()
                         .map(SegmentSelection::segment)

@@ -81,7 +81,10 @@ class ExportFaultTest {
                         clients.submit(() -> cluster.sendRequest(0, RawRequest.ofSql(database, export)));
                 Waits.waitUntil("a writer waits for the store", TestCluster.TIMEOUT, isHung::get);
                 Path otherStore = cluster.getLocalCluster().getImportDirectory().resolve("other-" + isSingleFile);
-                cluster.sendRequest(0, RawRequest.ofSql(database, ExportTest.formatExport(otherStore, "", "SELECT * FROM sales")))
+                cluster.sendRequest(
+                                0,
+                                RawRequest.ofSql(
+                                        database, ExportTest.formatExport(otherStore, "", "SELECT * FROM sales")))
                         .requireSuccess("An export to another store");
                 assertThat(response).isNotDone();
 

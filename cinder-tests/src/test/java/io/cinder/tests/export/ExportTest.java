@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Locale;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.cinder.tests.harness.S3Server;
@@ -23,6 +22,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Properties;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -218,7 +218,13 @@ class ExportTest {
             assertThatThrownBy(() -> statement.execute(export)).hasMessageContaining("Access denied");
             runStatement("GRANT SELECT ON %s.sales TO %s".formatted(database, user));
             runStatement("INSERT INTO sales VALUES (1, 1, 'a'), (2, 2, 'b')");
-            for (String path : List.of("..", "../other", "../..", "../../../outside", "../SALES", "../../%s/sales".formatted(database.toUpperCase(Locale.ROOT)))) {
+            for (String path : List.of(
+                    "..",
+                    "../other",
+                    "../..",
+                    "../../../outside",
+                    "../SALES",
+                    "../../%s/sales".formatted(database.toUpperCase(Locale.ROOT)))) {
                 assertThatThrownBy(() -> statement.execute(formatExport(directory.resolve(path), "", "SELECT 1")))
                         .hasMessageContaining("Access denied");
             }

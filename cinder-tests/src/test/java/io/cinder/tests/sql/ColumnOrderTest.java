@@ -111,7 +111,9 @@ class ColumnOrderTest {
     @ParameterizedTest
     @ValueSource(strings = {"id INT, discount INT, amount INT", "id INT, units INT, price INT"})
     void acceptsLoadsIntoCreatedTableWhoseColumnsHaveNotMoved(String columns) {
-        executeStatements("DROP TABLE sales; CREATE TABLE sales (%s) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 1".formatted(columns));
+        executeStatements(
+                "DROP TABLE sales; CREATE TABLE sales (%s) DUPLICATE KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 1"
+                        .formatted(columns));
 
         pushRows("1,5,100", Map.of());
 

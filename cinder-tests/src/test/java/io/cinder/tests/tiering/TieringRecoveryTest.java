@@ -49,7 +49,8 @@ class TieringRecoveryTest {
             local.start();
 
             database.waitUntilMoved();
-            assertThat(database.queryRows(TieredDatabase.TOTALS.formatted("sales"))).isEqualTo(expected);
+            assertThat(database.queryRows(TieredDatabase.TOTALS.formatted("sales")))
+                    .isEqualTo(expected);
             // These loads take the versions that the lost ones have in the inherited files.
             database.pushBatches(2, 100);
             database.compareTables();
