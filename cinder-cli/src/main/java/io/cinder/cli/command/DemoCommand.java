@@ -35,7 +35,7 @@ public final class DemoCommand extends BaseCommand {
     private static final int QUERIES_PER_SECOND = 10;
     private static final double DUPLICATE_RATIO = 0.3;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration VIEW_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration PHASE_DURATION = Duration.ofSeconds(3);
 
     @Override
@@ -68,19 +68,19 @@ public final class DemoCommand extends BaseCommand {
                             PUSHES_PER_SECOND, QUERIES_PER_SECOND);
             traffic.startOpenLoopPushes(PUSHES_PER_SECOND, Long.MAX_VALUE);
             traffic.startQueries(QUERIES_PER_SECOND);
-            Waits.sleepFor(PHASE_DURATION);
+            waitForPhase(traffic);
             getOutput()
                     .printf(
                             "Killing %s with SIGKILL after %d batches...%n",
                             node, traffic.getPushes().getCount());
             node.kill();
-            Waits.sleepFor(PHASE_DURATION);
+            waitForPhase(traffic);
             getOutput()
                     .printf(
                             "Restarting %s after %d batches...%n",
                             node, traffic.getPushes().getCount());
             cluster.start();
-            Waits.sleepFor(PHASE_DURATION);
+            waitForPhase(traffic);
         }
         RequestSamples pushes = traffic.getPushes();
         RequestSamples queries = traffic.getQueries();
@@ -93,6 +93,14 @@ public final class DemoCommand extends BaseCommand {
                         queries.getCount() - queries.getFailureCount());
     }
 
+    /// Also waits for batches, because a slow machine may load none within [#PHASE_DURATION].
+    private static void waitForPhase(Traffic traffic) {
+        long initialCount = traffic.getPushes().getCount();
+        Waits.sleepFor(PHASE_DURATION);
+        Waits.waitUntil(
+                "a further batch is loaded", PROGRESS_TIMEOUT, () -> traffic.getPushes().getCount() > initialCount);
+    }
+
     private boolean showView(SalesDatabase database) {
         String query =
                 "SELECT store_id, SUM(amount) AS total FROM sales GROUP BY store_id ORDER BY total DESC, store_id LIMIT 3";
@@ -102,7 +110,7 @@ public final class DemoCommand extends BaseCommand {
                 "CREATE MATERIALIZED VIEW store_totals AS SELECT store_id, SUM(amount) FROM sales GROUP BY store_id");
         Waits.waitUntil(
                 "the view covers all rows",
-                VIEW_TIMEOUT,
+                PROGRESS_TIMEOUT,
                 () -> executeSql(database, "SHOW MATERIALIZED VIEWS")
                         .rows()
                         .getFirst()
