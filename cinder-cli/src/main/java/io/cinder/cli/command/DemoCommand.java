@@ -98,7 +98,9 @@ public final class DemoCommand extends BaseCommand {
         long initialCount = traffic.getPushes().getCount();
         Waits.sleepFor(PHASE_DURATION);
         Waits.waitUntil(
-                "a further batch is loaded", PROGRESS_TIMEOUT, () -> traffic.getPushes().getCount() > initialCount);
+                "a further batch is loaded",
+                PROGRESS_TIMEOUT,
+                () -> traffic.getPushes().getCount() > initialCount);
     }
 
     private boolean showView(SalesDatabase database) {
