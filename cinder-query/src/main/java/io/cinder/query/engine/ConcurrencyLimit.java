@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.LongSupplier;
 
 /// Limits the short queries that run on this node at once, to as many as finish within a target time. Thread-safe.
 ///
@@ -41,6 +42,7 @@ final class ConcurrencyLimit {
     }
 
     private final int threadCount;
+    private final LongSupplier getPermitCount;
     private final Map<String, User> users = new LinkedHashMap<>();
     private double limit;
     private double meanCpuNanos = (double) MIN_CPU_NANOS_PER_THREAD / MIN_QUERIES_PER_THREAD;
@@ -49,7 +51,9 @@ final class ConcurrencyLimit {
     private int runningCount;
     private int waitingCount;
 
-    ConcurrencyLimit(int threadCount) {
+    /// @param getPermitCount returns the queries that fit the memory; further ones would wait without a refusal
+    ConcurrencyLimit(int threadCount, LongSupplier getPermitCount) {
+        this.getPermitCount = getPermitCount;
         this.threadCount = threadCount;
         limit = 2 * MIN_QUERIES_PER_THREAD * threadCount;
     }
@@ -125,7 +129,9 @@ final class ConcurrencyLimit {
     /// @param cpuNanos that of the query on all nodes
     synchronized void recordDuration(Duration duration, long cpuNanos) {
         meanCpuNanos += (UNMETERED_NANOS + cpuNanos - meanCpuNanos) / MEAN_SAMPLE_COUNT;
-        double minLimit = threadCount * Math.max(MIN_QUERIES_PER_THREAD, MIN_CPU_NANOS_PER_THREAD / meanCpuNanos);
+        double minLimit = Math.max(
+                threadCount * MIN_QUERIES_PER_THREAD,
+                Math.min((double) getPermitCount.getAsLong(), threadCount * MIN_CPU_NANOS_PER_THREAD / meanCpuNanos));
         double speedRatio = (double) TARGET_TIME.toNanos() / Math.max(1, duration.toNanos());
         double baseLimit = speedRatio < 1 ? Math.min(limit, runningCount) : limit;
         double maxLimit = 2.0 * Math.max(minLimit, runningCount);

@@ -106,6 +106,7 @@ public final class DistributedQueryEngine implements QueryEngine {
         overloadControl = new OverloadControl(
                 new ScanAdmission(
                         router, scans::getBacklog, environment.random().nextLong()),
+                admission::getPermitCount,
                 node,
                 registry);
         loop.scheduler().execute(() -> scans.start(loop.rpc(), router::startExchange, arbiter::evictUnreadResult));

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Refuses the queries for which the cluster has no time, before they send a scan. Thread-safe.
@@ -54,11 +55,12 @@ final class OverloadControl {
     private final CounterDataPoint refusedCount;
     private final Histogram narrowStepTimes;
 
-    OverloadControl(ScanAdmission admission, NodeContext node, PrometheusRegistry registry) {
+    OverloadControl(
+            ScanAdmission admission, LongSupplier getPermitCount, NodeContext node, PrometheusRegistry registry) {
         this.admission = admission;
         int threadCount = node.environment().workers().getParallelism(WorkClass.QUERY);
-        narrowLimit = new ConcurrencyLimit(threadCount);
-        otherLimit = new ConcurrencyLimit(threadCount);
+        narrowLimit = new ConcurrencyLimit(threadCount, getPermitCount);
+        otherLimit = new ConcurrencyLimit(threadCount, getPermitCount);
         metadata = node.metadata();
         wallClock = node.environment().wallClock();
         Counter decisions = Counter.builder()

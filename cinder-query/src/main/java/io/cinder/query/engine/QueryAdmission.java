@@ -79,8 +79,17 @@ final class QueryAdmission {
         monitor.leave();
     }
 
+    /// Returns how many queries may run at once.
+    long getPermitCount() {
+        return countPermits(1);
+    }
+
+    private long countPermits(double share) {
+        return Math.ceilDiv((long) (share * pool.getCapacityBytes()) / 2, fixedBytes);
+    }
+
     private boolean hasPermit(double share) {
-        long maxCount = Math.ceilDiv((long) (share * pool.getCapacityBytes()) / 2, fixedBytes);
+        long maxCount = countPermits(share);
         return arbiter.getQueryCount() < maxCount
                 || arbiter.getQueryCount() - arbiter.countInactiveQueries(MAX_IDLE_TIME) < maxCount;
     }

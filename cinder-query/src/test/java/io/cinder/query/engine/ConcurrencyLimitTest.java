@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class ConcurrencyLimitTest {
     private static final int INITIAL_LIMIT = 16;
 
-    private final ConcurrencyLimit limit = new ConcurrencyLimit(2);
+    private long permitCount = 1_000;
+    private final ConcurrencyLimit limit = new ConcurrencyLimit(2, () -> permitCount);
 
     @Test
     void growsWhileQueriesAreQuick() {
@@ -40,6 +41,16 @@ class ConcurrencyLimitTest {
         finishQueries("a", 100, Duration.ofSeconds(4), Duration.ofMillis(1));
 
         assertThat(countStarted(starts) - 100).isBetween(140L, 150L);
+    }
+
+    @Test
+    void shrinksToQueriesThatFitMemory() {
+        permitCount = 30;
+        List<CountDownLatch> starts = requestStarts("a", 500);
+
+        finishQueries("a", 100, Duration.ofSeconds(4), Duration.ofMillis(1));
+
+        assertThat(countStarted(starts) - 100).isEqualTo(30);
     }
 
     @Test
