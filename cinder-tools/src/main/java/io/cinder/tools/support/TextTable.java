@@ -10,6 +10,9 @@ import java.util.stream.IntStream;
 
 /// Prints rows in aligned columns.
 public final class TextTable {
+    /// A longer cell shifts only its own row. Otherwise, one JSON value of 1 MiB would add as much to every row.
+    private static final int MAX_PADDED_WIDTH = 200;
+
     private final List<String> header;
     private final List<List<String>> rows = new ArrayList<>();
     private final int[] widths;
@@ -21,7 +24,9 @@ public final class TextTable {
 
     public void addRow(List<?> values) {
         List<String> cells = values.stream().map(String::valueOf).toList();
-        Arrays.setAll(widths, index -> Math.max(widths[index], cells.get(index).length()));
+        Arrays.setAll(
+                widths,
+                index -> Math.max(widths[index], Math.min(cells.get(index).length(), MAX_PADDED_WIDTH)));
         rows.add(cells);
     }
 
