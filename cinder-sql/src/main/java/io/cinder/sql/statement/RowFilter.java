@@ -27,6 +27,9 @@ public final class RowFilter {
     private int limit = Integer.MAX_VALUE;
     private int offset;
 
+    /// The constants without quotes, such as `FINISHED`.
+    private final List<String> bareWords = new ArrayList<>();
+
     /// @param columnName null for the first column
     private record Condition(@Nullable String columnName, Predicate<String> predicate) {}
 
@@ -36,9 +39,9 @@ public final class RowFilter {
         var filter = new RowFilter();
         if (tokens.isAt("LIKE")) {
             filter.alternatives =
-                    List.of(List.of(new Condition(null, parsePredicate(tokens, /* ignoresCase= */ true))));
+                    List.of(List.of(new Condition(null, filter.parsePredicate(tokens, /* ignoresCase= */ true))));
         } else if (tokens.accept("WHERE")) {
-            filter.alternatives = parseAlternatives(tokens);
+            filter.alternatives = filter.parseAlternatives(tokens);
         }
         if (tokens.accept("ORDER BY")) {
             filter.orderColumnName = tokens.parseIdentifier();
@@ -51,7 +54,7 @@ public final class RowFilter {
         return filter;
     }
 
-    private static List<List<Condition>> parseAlternatives(TokenCursor tokens) {
+    private List<List<Condition>> parseAlternatives(TokenCursor tokens) {
         List<List<Condition>> alternatives = new ArrayList<>();
         do {
             List<Condition> conjunction = new ArrayList<>();
@@ -65,16 +68,17 @@ public final class RowFilter {
         return alternatives;
     }
 
-    private static Predicate<String> parsePredicate(TokenCursor tokens, boolean ignoresCase) {
+    private Predicate<String> parsePredicate(TokenCursor tokens, boolean ignoresCase) {
         if (tokens.accept("=")) {
-            return matchAnyOf(List.of(tokens.parseConstant()), ignoresCase);
+            return matchAnyOf(List.of(parseConstant(tokens)), ignoresCase);
         }
         if (tokens.accept("! =", "< >")) {
-            return Predicate.not(matchAnyOf(List.of(tokens.parseConstant()), ignoresCase));
+            return Predicate.not(matchAnyOf(List.of(parseConstant(tokens)), ignoresCase));
         }
         boolean negated = tokens.accept("NOT");
         if (tokens.accept("IN")) {
-            Predicate<String> isListed = matchAnyOf(tokens.parseParenthesizedList(tokens::parseConstant), ignoresCase);
+            Predicate<String> isListed =
+                    matchAnyOf(tokens.parseParenthesizedList(() -> parseConstant(tokens)), ignoresCase);
             return negated ? isListed.negate() : isListed;
         }
         if (!tokens.accept("LIKE")) {
@@ -83,6 +87,13 @@ public final class RowFilter {
         Pattern pattern = compileLikePattern(
                 tokens.parseString(), ignoresCase ? Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE : 0);
         return text -> pattern.matcher(text).matches() != negated;
+    }
+
+    private String parseConstant(TokenCursor tokens) {
+        if (tokens.peekToken().isIdentifier()) {
+            bareWords.add(tokens.peekToken().text());
+        }
+        return tokens.parseConstant();
     }
 
     private static Predicate<String> matchAnyOf(List<String> constants, boolean ignoresCase) {
@@ -115,6 +126,14 @@ public final class RowFilter {
     }
 
     public Stream<List<@Nullable Object>> selectRows(List<String> columnNames, Stream<List<@Nullable Object>> rows) {
+        for (String word : bareWords) {
+            if (columnNames.stream().anyMatch(word::equalsIgnoreCase)) {
+                throw new CinderException(
+                        ErrorCode.UNSUPPORTED,
+                        "Cannot compare with the column %s in a listing: compare with a constant, or write '%<s' for that text"
+                                .formatted(word));
+            }
+        }
         List<List<Predicate<List<@Nullable Object>>>> predicates = alternatives.stream()
                 .map(conjunction -> conjunction.stream()
                         .map(condition -> bindCondition(condition, columnNames))
