@@ -181,6 +181,24 @@ groups:
           summary: "Old rows cannot be moved to an object store, or read from it."
           runbook: docs/runbook.md#an-object-store-fails
 
+      - alert: CinderStandbyLagging
+        expr: time() - max(cinder_coordinator_standby_sync_time_seconds > 0) > 60
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "A standby database is {{ $value | humanizeDuration }} behind its source."
+          runbook: docs/runbook.md#a-standby-lags
+
+      - alert: CinderSourceNotFenced
+        expr: max(cinder_coordinator_unfenced_sources) > 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The former source of a promoted database may still take loads."
+          runbook: docs/runbook.md#a-site-is-lost
+
       - alert: CinderDiskFailing
         expr: >-
           increase(cinder_storage_disk_failures_total[15m]) > 0

@@ -51,6 +51,8 @@ import io.cinder.coordinator.routine.RoutineLoadJobs;
 import io.cinder.coordinator.routine.TaskAssigner;
 import io.cinder.coordinator.split.SplitCommands;
 import io.cinder.coordinator.split.SplitPlanner;
+import io.cinder.coordinator.standby.StandbyContext;
+import io.cinder.coordinator.standby.Standbys;
 import io.cinder.coordinator.store.KeyValueStore;
 import io.cinder.coordinator.tiering.TieringCommands;
 import io.cinder.coordinator.transaction.DeferredBeginCommands;
@@ -242,6 +244,24 @@ record ClusterState(
                 conflicts));
         handlers.addLeaderTask(term -> new NodeClockRecorder(
                 term.environment().wallClock(), store, nodes, term.getService(HeartbeatTracker.class), versionHistory));
+        new Standbys(new StandbyContext(
+                        store,
+                        processor.getLeaderHistory(),
+                        nodes,
+                        catalog,
+                        tablets,
+                        recycleBin,
+                        allocator,
+                        feed,
+                        versionHistory,
+                        removals,
+                        labels,
+                        transactions,
+                        history,
+                        committer,
+                        routineLoads,
+                        users))
+                .registerHandlers(handlers);
         handlers.addLeaderTask(_ -> unusedPartitionRemover);
         handlers.addLeaderTask(
                 term -> new ViewRepairPlanner(term, store, nodes, catalog, tablets, removals, viewPartitions));

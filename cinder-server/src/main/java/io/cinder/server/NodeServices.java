@@ -11,6 +11,7 @@ import io.cinder.load.push.PushService;
 import io.cinder.load.rewrite.RewriteService;
 import io.cinder.load.routine.EventLog;
 import io.cinder.load.routine.RoutineLoadService;
+import io.cinder.load.standby.StandbyService;
 import io.cinder.load.tiering.ObjectStores;
 import io.cinder.load.tiering.RemoteTaskService;
 import io.cinder.protocol.node.NodeContext;
@@ -73,6 +74,7 @@ public record NodeServices(
             new ViewFlushRunner(loader, storage.getReplicaReader(), engine.getBackgroundScanner(), registry)
                     .registerHandlers();
             new RewriteService(loader, storage.getReplicaReader(), registry).registerHandlers();
+            new StandbyService(context, loader.transactions(), tablets, registry).registerHandlers();
             new RemoteTaskService(
                             new RemoteTaskService.Context(context, stores, tablets, engine.getRemovedRowFinder()),
                             registry)

@@ -125,6 +125,7 @@ public record RestoreCommands(
     private void checkDestination(BackupJobSpec spec, SnapshotManifest manifest) {
         Catalog current = catalog.getCatalog();
         CatalogLimits.checkNewDatabase(current, spec.databaseName());
+        current.findDatabase(spec.databaseName()).ifPresent(database -> catalog.checkWritable(database.id()));
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         for (SnapshotManifest.Table source : manifest.tables()) {
             String name = source.definition().name();

@@ -23,6 +23,7 @@ import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -57,6 +58,7 @@ public final class CatalogState {
 
     private final List<Runnable> changeListeners = new ArrayList<>();
     private final List<Runnable> renameListeners = new ArrayList<>();
+    private final Map<DatabaseId, String> readOnlyReasons = new HashMap<>();
     private final long loadedVersion;
     private long databaseChangeIndex;
     private @Nullable Catalog cachedCatalog;
@@ -158,6 +160,32 @@ public final class CatalogState {
 
     public Optional<DatabaseDescriptor> findDatabase(DatabaseId databaseId) {
         return Optional.ofNullable(databases.get(databaseId));
+    }
+
+    /// The caller stores this, and repeats it when the state is loaded.
+    ///
+    /// @param reason null for a writable database
+    public void setReadOnlyReason(DatabaseId databaseId, @Nullable String reason) {
+        readOnlyReasons.compute(databaseId, (_, _) -> reason);
+    }
+
+    public boolean isReadOnly(DatabaseId databaseId) {
+        return readOnlyReasons.containsKey(databaseId);
+    }
+
+    /// Throws `READ_ONLY` for a standby, and for a source that has been handed over to one.
+    public void checkWritable(DatabaseId databaseId) {
+        String reason = readOnlyReasons.get(databaseId);
+        if (reason != null) {
+            throw new CinderException(
+                    ErrorCode.READ_ONLY,
+                    "Database '%s' is read-only: %s"
+                            .formatted(
+                                    findDatabase(databaseId)
+                                            .map(DatabaseDescriptor::name)
+                                            .orElse(""),
+                                    reason));
+        }
     }
 
     public void addDatabase(String name) {
@@ -305,6 +333,11 @@ public final class CatalogState {
 
     public DeletedLoads getDeletedLoads() {
         return deletedLoads;
+    }
+
+    /// Makes the snapshots of the table from before the running entry unreadable.
+    public void endHistory(TableState table) {
+        updateTable(table, table.getStored().endHistoryBefore(store.getLogIndex()));
     }
 
     public void markTablePurged(TableState table) {

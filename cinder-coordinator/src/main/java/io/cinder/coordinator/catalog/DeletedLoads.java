@@ -62,6 +62,20 @@ public final class DeletedLoads {
         writeRecord(table, stored.matched().addLoads(matched), ranges, store.getLogIndex());
     }
 
+    /// Records a `DELETE` that may have removed rows of any earlier load.
+    public void addUncountedDelete(TableState table) {
+        writeRecord(
+                table,
+                readRecord(table.getId()).matched(),
+                new ArrayList<>(List.of(new CommitRange(0, store.getLogIndex(), null, false))),
+                store.getLogIndex());
+    }
+
+    /// Returns the log index of the last `RECOVER` of the table or of one of its partitions, or 0.
+    public long getLastRecoveryIndex(TableId tableId) {
+        return readRecord(tableId).lastRecoveryIndex();
+    }
+
     /// Records a `DELETE` whose label another attempt has committed during its count.
     public void addRepeat(TableState table, DeleteRows command) {
         Stored stored = readRecord(table.getId());

@@ -390,7 +390,12 @@ public final class PartitionState {
         return Math.max(lastCommitIndex, stored.layoutIndex());
     }
 
-    long getTabletVersion(int tabletIndex) {
+    /// Returns the ascending indexes of the tablets with a new version after `logIndex`, and possibly others.
+    public int[] listVersionChangesAfter(long logIndex) {
+        return versionChanges.listChangesAfter(logIndex);
+    }
+
+    public long getTabletVersion(int tabletIndex) {
         return tabletVersions[tabletIndex];
     }
 

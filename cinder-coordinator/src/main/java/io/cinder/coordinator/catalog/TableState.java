@@ -247,7 +247,7 @@ public final class TableState {
     }
 
     /// Returns the log index at which a partition last left the table.
-    long getLastDropIndex() {
+    public long getLastDropIndex() {
         return Math.max(stored.lastRemovalIndex(), stored.lastRecyclingIndex());
     }
 
@@ -285,6 +285,7 @@ public final class TableState {
         }
     }
 
+    /// Returns the partitions with a new version or placement, the last changed first.
     public Stream<PartitionState> streamPartitionsChangedAfter(long logIndex) {
         return partitionsByChange.reversed().stream().takeWhile(partition -> partition.getChangeIndex() > logIndex);
     }

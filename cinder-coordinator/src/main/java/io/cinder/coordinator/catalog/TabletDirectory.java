@@ -93,6 +93,11 @@ public final class TabletDirectory {
         return index.findTablet(tabletId);
     }
 
+    /// Returns whether the partition belongs to a standby or to a fenced source.
+    public boolean isReadOnly(PartitionState partition) {
+        return catalog.isReadOnly(partition.getTable().getDescriptor().databaseId());
+    }
+
     /// Returns the tablets of which the node has a replica in any role.
     public Set<TabletState> getNodeTablets(NodeId nodeId) {
         return index.getNodeTablets(nodeId);

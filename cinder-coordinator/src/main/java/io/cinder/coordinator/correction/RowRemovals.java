@@ -117,7 +117,8 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
     /// The last release of a table's removals.
     ///
     /// @param barrierPosition see [#getMinCheckpointPositions]
-    private record Release(TableId tableId, long logIndex, long barrierPosition) {}
+    /// @param lastRemovalIndex the log index of the newest released removal; 0 before `Feature.STANDBYS`
+    private record Release(TableId tableId, long logIndex, long barrierPosition, long lastRemovalIndex) {}
 
     private final StateStore store;
     private final TabletDirectory tablets;
@@ -158,8 +159,24 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
     /// Returns the log index at which a removal of the table was last added or released, or 0 if none has applied to
     /// its stored partitions.
     public long getLastChangeIndex(TableId tableId) {
+        return Math.max(getLastRemovalIndex(tableId, Long.MAX_VALUE), getLastReleaseIndex(tableId));
+    }
+
+    /// Returns the log index at which a purge last released removals of the table, or 0.
+    public long getLastReleaseIndex(TableId tableId) {
         Release release = releases.get(tableId);
-        return Math.max(getLastRemovalIndex(tableId, Long.MAX_VALUE), release == null ? 0 : release.logIndex());
+        return release == null ? 0 : release.logIndex();
+    }
+
+    /// Returns the log index of the newest removal of the table that a purge has released, or 0.
+    public long getLastReleasedRemovalIndex(TableId tableId) {
+        Release release = releases.get(tableId);
+        return release == null ? 0 : release.lastRemovalIndex();
+    }
+
+    /// Returns the table's removals after `logIndex` in full, with all reverts combined in the first.
+    public List<RowRemoval> listRemovalsAfter(TableId tableId, long logIndex) {
+        return getRemovals(tableId).listRemovalsAfter(logIndex);
     }
 
     /// Throws if scans need the column to find deleted rows.
@@ -337,11 +354,13 @@ public final class RowRemovals implements ClusterSnapshotReader.RemovalSource {
 
     /// Deletes removals whose rows a purge has erased before `barrierIndex`.
     public void releaseRemovals(TableId tableId, long throughIndex, long barrierIndex) {
+        long lastRemovalIndex =
+                Feature.STANDBYS.isEnabled(store.getFeatureLevel()) ? getLastRemovalIndex(tableId, throughIndex) : 0;
         if (deleteOldestRemovals(tableId, stored -> stored.logIndex() <= throughIndex)) {
             long position = Math.max(
                     store.getEpochBaseId() + barrierIndex,
                     getMinCheckpointPositions().getOrDefault(tableId, 0L));
-            var release = new Release(tableId, store.getLogIndex(), position);
+            var release = new Release(tableId, store.getLogIndex(), position, lastRemovalIndex);
             releases.put(tableId, release);
             storedReleases.putValue(tableId.value(), release);
         }

@@ -129,6 +129,14 @@ final class TableRemovals {
                 Lists.transform(selectBetween(deletes, afterNumber, throughNumber), RowRemovals.Stored::removal));
     }
 
+    /// Like [#listRemovalsBetween], for those after `logIndex`.
+    List<RowRemoval> listRemovalsAfter(long logIndex) {
+        UnaryOperator<List<RowRemovals.Stored>> selectLater = list -> list.subList(
+                selectThrough(list, RowRemovals.Stored::logIndex, logIndex).size(), list.size());
+        return combineReverts(
+                selectLater.apply(reverts), Lists.transform(selectLater.apply(deletes), RowRemovals.Stored::removal));
+    }
+
     /// Returns the first deletes with a sequence number above `afterNumber` and up to `throughNumber`.
     List<ReadDeletes.Delete> readPage(long afterNumber, long throughNumber) {
         List<ReadDeletes.Delete> page = new ArrayList<>();

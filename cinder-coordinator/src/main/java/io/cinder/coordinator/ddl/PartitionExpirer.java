@@ -85,7 +85,7 @@ public final class PartitionExpirer implements LeaderTask {
     }
 
     private Stream<Command<?>> planStagingTableDrops(long logTimeMillis) {
-        return catalog.streamTables()
+        return streamWritableTables()
                 .filter(table -> findStagingTimeout(table)
                         .flatMap(timeout -> table.findCreation()
                                 .filter(creation -> logTimeMillis - creation.logTimeMillis() > timeout.toMillis()))
@@ -98,7 +98,7 @@ public final class PartitionExpirer implements LeaderTask {
         if (time.isEmpty()) {
             return Stream.empty();
         }
-        List<PartitionState> expired = catalog.streamTables()
+        List<PartitionState> expired = streamWritableTables()
                 .filter(table -> hasRetention(table.getDescriptor().definition())
                         && !table.isStaged()
                         && !hasFileLoad.test(table.getId()))
@@ -112,6 +112,12 @@ public final class PartitionExpirer implements LeaderTask {
                         conflicts.findPreparedConflict(List.of(partition)).isEmpty())
                 .map(partition ->
                         new CatalogCommands.ExpirePartition(partition.getTable().getId(), partition.getKey()));
+    }
+
+    /// A standby loses the tables and partitions that its source does.
+    private Stream<TableState> streamWritableTables() {
+        return catalog.streamTables()
+                .filter(table -> !catalog.isReadOnly(table.getDescriptor().databaseId()));
     }
 
     private static boolean hasRetention(TableDefinition table) {

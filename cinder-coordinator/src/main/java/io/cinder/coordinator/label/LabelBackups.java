@@ -1,5 +1,7 @@
 package io.cinder.coordinator.label;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.DeletedLoads;
 import io.cinder.coordinator.catalog.RemovalStatus;
@@ -28,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -42,12 +45,14 @@ public final class LabelBackups {
     private static final int PAGE_KEY_COUNT = 2_000;
 
     /// @param frozenTime null if it is `snapshotTime`
+    /// @param isFollowed whether a standby has copied the table, and not a restore
     private record RestoredTable(
             TableId id,
             DatabaseId databaseId,
             List<DatabaseId> keyDatabaseIds,
             Instant snapshotTime,
-            @Nullable Instant frozenTime) {}
+            @Nullable Instant frozenTime,
+            boolean isFollowed) {}
 
     /// A table of a backup.
     ///
@@ -66,7 +71,7 @@ public final class LabelBackups {
     private final TableSuccessions successions;
     private final RestoredCommitKinds kinds;
     private final StoredMap<RestoredTable> storedTables;
-    private final List<RestoredTable> tables = new ArrayList<>();
+    private final Map<TableId, RestoredTable> tables = new TreeMap<>();
     private final Map<DatabaseId, List<DatabaseId>> keyIdsByDatabase = new HashMap<>();
 
     LabelBackups(StateStore store, CatalogState catalog, LabelTable labels) {
@@ -75,7 +80,7 @@ public final class LabelBackups {
         this.labels = labels;
         var replacements = new TableReplacements(store, catalog, this::findSuccessorName);
         successions = new TableSuccessions(store, catalog, replacements, this::findSuccessorName);
-        kinds = new RestoredCommitKinds(store, replacements);
+        kinds = new RestoredCommitKinds(store, tableId -> replacements.isCopy(tableId) || isFollowed(tableId));
         storedTables = store.openMap(RecordType.RESTORED_LABELS, RestoredTable.class);
         storedTables.forEachValue(this::indexTable);
     }
@@ -100,10 +105,48 @@ public final class LabelBackups {
                 table.getDescriptor().databaseId(),
                 source.labelDatabaseIds(),
                 Instant.ofEpochMilli(source.epochMillis()),
-                store.getFeatureLevel() >= FeatureLevel.LEVEL_3 ? frozenTime : null);
+                store.getFeatureLevel() >= FeatureLevel.LEVEL_3 ? frozenTime : null,
+                /* isFollowed= */ false);
         removeDeletedTables();
-        storedTables.putValue(table.getId().value(), restored);
-        indexTable(restored);
+        putTable(restored);
+    }
+
+    /// Like [#addTable], for the table of a standby.
+    public void addFollowedTable(TableState table, List<DatabaseId> keyDatabaseIds, long snapshotEpochMillis) {
+        putTable(new RestoredTable(
+                table.getId(),
+                table.getDescriptor().databaseId(),
+                keyDatabaseIds,
+                Instant.ofEpochMilli(snapshotEpochMillis),
+                null,
+                /* isFollowed= */ true));
+    }
+
+    /// Records the last snapshot from which the table of a standby has got labels.
+    public void advanceSnapshotTime(TableId tableId, long epochMillis) {
+        RestoredTable table = requireNonNull(tables.get(tableId));
+        putTable(new RestoredTable(
+                tableId,
+                table.databaseId(),
+                table.keyDatabaseIds(),
+                Instant.ofEpochMilli(epochMillis),
+                null,
+                /* isFollowed= */ true));
+    }
+
+    /// Returns whether the table has labels from before its creation.
+    public boolean isRestored(TableId tableId) {
+        return tables.containsKey(tableId);
+    }
+
+    private boolean isFollowed(TableId tableId) {
+        RestoredTable table = tables.get(tableId);
+        return table != null && table.isFollowed();
+    }
+
+    private void putTable(RestoredTable table) {
+        storedTables.putValue(table.id().value(), table);
+        indexTable(table);
     }
 
     /// Adds the oldest commit of its key, so a statement without a table still means the table that loaded the label.
@@ -142,13 +185,32 @@ public final class LabelBackups {
 
     /// Reads labels as they were at `logIndex`.
     public ReadBackupLabels.Page readPage(byte[] fromKey, long logIndex, Map<TableId, TableAtSnapshot> snapshotTables) {
-        Map<TableId, DeletedLoads.View> deletes = new HashMap<>();
         List<Map.Entry<byte[], CompactRecord>> entries = new ArrayList<>();
         labels.getRecords()
                 .scanEntries(
                         fromKey,
                         (key, record) -> entries.add(Map.entry(key, record)) && entries.size() <= PAGE_KEY_COUNT);
         byte[] nextKey = entries.size() > PAGE_KEY_COUNT ? entries.removeLast().getKey() : new byte[0];
+        return new ReadBackupLabels.Page(describeLabels(entries, logIndex, snapshotTables), nextKey);
+    }
+
+    /// Like [#readPage], for the labels with `keys`.
+    public List<BackupLabel> readLabels(
+            List<byte[]> keys, long logIndex, Map<TableId, TableAtSnapshot> snapshotTables) {
+        return describeLabels(
+                keys.stream()
+                        .flatMap(key ->
+                                labels.getRecords().findValue(key).map(record -> Map.entry(key, record)).stream())
+                        .toList(),
+                logIndex,
+                snapshotTables);
+    }
+
+    private List<BackupLabel> describeLabels(
+            List<Map.Entry<byte[], CompactRecord>> entries,
+            long logIndex,
+            Map<TableId, TableAtSnapshot> snapshotTables) {
+        Map<TableId, DeletedLoads.View> deletes = new HashMap<>();
         List<BackupLabel> page = new ArrayList<>();
         for (Map.Entry<byte[], CompactRecord> entry : entries) {
             for (CompactRecord commit : entry.getValue().listCommits()) {
@@ -163,7 +225,7 @@ public final class LabelBackups {
                 }
             }
         }
-        return new ReadBackupLabels.Page(page, nextKey);
+        return page;
     }
 
     private BackupLabel describeLabel(
@@ -217,7 +279,7 @@ public final class LabelBackups {
 
     /// Returns the snapshot times of the database's restored tables, those in the recycle bin included.
     public Stream<Instant> streamSnapshotTimes(DatabaseId databaseId) {
-        return tables.stream()
+        return tables.values().stream()
                 .filter(table -> table.databaseId().equals(databaseId)
                         && catalog.findRetainedTable(table.id()).isPresent())
                 .map(RestoredTable::snapshotTime);
@@ -233,8 +295,9 @@ public final class LabelBackups {
                 .map(restored -> Objects.requireNonNullElse(restored.frozenTime(), restored.snapshotTime()));
     }
 
-    private void removeDeletedTables() {
-        List<RestoredTable> previous = List.copyOf(tables);
+    /// Forgets the tables that can no longer be recovered.
+    public void removeDeletedTables() {
+        List<RestoredTable> previous = List.copyOf(tables.values());
         tables.clear();
         keyIdsByDatabase.clear();
         for (RestoredTable table : previous) {
@@ -246,7 +309,7 @@ public final class LabelBackups {
     }
 
     private void indexTable(RestoredTable table) {
-        tables.add(table);
+        tables.put(table.id(), table);
         // Sorted, so that a reloaded state has the order of a replayed one.
         Stream<DatabaseId> keyIds = Stream.concat(
                         getKeyDatabaseIds(table.databaseId()).stream(), table.keyDatabaseIds().stream())

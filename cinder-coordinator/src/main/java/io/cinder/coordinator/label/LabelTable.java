@@ -165,6 +165,7 @@ public final class LabelTable {
     private final TabletDirectory tablets;
     private final StoredMap<CompactRecord> records;
     private final LabelBackups backups;
+    private final LabelLog log;
     private final List<Consumer<TransactionId>> deleteListeners = new ArrayList<>();
 
     /// A commit needs its key three times.
@@ -178,6 +179,7 @@ public final class LabelTable {
         this.catalog = catalog;
         this.records = store.openMap(RecordType.LABEL, CompactRecord.class);
         this.backups = new LabelBackups(store, catalog, this);
+        this.log = new LabelLog(store);
         handlers.addInternalCommand(DeleteLabels.class, this::deleteLabels);
         handlers.addPrefetcher(DeleteLabels.class, command -> command.keys().forEach(records::prefetchValue));
         handlers.addPrefetcher(BeginTransaction.class, begin -> prefetchLabel(begin.tableId(), begin.label()));
@@ -411,6 +413,7 @@ public final class LabelTable {
     private void addCommits(TableState table, Label label, List<CompactRecord> added) {
         byte[] key = computeKey(table.getDescriptor().databaseId(), label);
         writeCommits(key, ImmutableList.copyOf(Iterables.concat(added, removeExpired(readCommits(key), _ -> {}))));
+        log.recordChange(table.getDescriptor().databaseId(), key);
     }
 
     /// Tells later duplicates of this commit that its rows are removed.
@@ -433,7 +436,12 @@ public final class LabelTable {
                     ? commit.withRemovalCount(removalCount)
                     : commit);
             writeCommits(key, commits);
+            log.recordChange(table.getDescriptor().databaseId(), key);
         }
+    }
+
+    public LabelLog getLog() {
+        return log;
     }
 
     public LabelBackups getBackups() {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /// The kinds of the commits that were restored from feature level 3, on disk only. Confined to the event loop.
 ///
@@ -23,18 +24,19 @@ import java.util.Optional;
 /// most, have no record.
 public final class RestoredCommitKinds {
     private final StateStore store;
-    private final TableReplacements replacements;
+    private final Predicate<TableId> hasKinds;
     private final StoredMap<CommitKind> kinds;
 
-    RestoredCommitKinds(StateStore store, TableReplacements replacements) {
+    /// @param hasKinds whether the labels of a table came with their kinds
+    RestoredCommitKinds(StateStore store, Predicate<TableId> hasKinds) {
         this.store = store;
-        this.replacements = replacements;
+        this.hasKinds = hasKinds;
         kinds = store.openMap(RecordType.RESTORED_COMMIT_KIND, CommitKind.class);
     }
 
     public CommitKind getKind(TableId tableId, TransactionId restoredId) {
         return kinds.findValue(createKey(tableId, restoredId))
-                .orElse(replacements.isCopy(tableId) ? CommitKind.ONE_PHASE : CommitKind.UNKNOWN);
+                .orElse(hasKinds.test(tableId) ? CommitKind.ONE_PHASE : CommitKind.UNKNOWN);
     }
 
     /// Returns the labels of the two-phase commits that have the same original ID as `id`, in any table.

@@ -93,6 +93,15 @@ public final class TableSuccessions {
                         && catalog.findTable(successorId).isPresent());
     }
 
+    /// Returns whether some commits of the table may count as absent for another one.
+    public boolean hasSuccessor(TableId tableId) {
+        return streamSuccessors(tableId, new TransactionId(1), 1).findAny().isPresent()
+                || (copies.isCopy(tableId)
+                        && streamSuccessors(tableId, new TransactionId(-1), 1)
+                                .findAny()
+                                .isPresent());
+    }
+
     /// A restored commit keeps the successor that it had at its backup. Those of a copy that was restored under an
     /// alias, and has replaced nothing, do not count for the copy that is in use in its place.
     private Stream<TableId> streamSuccessorsOfRestored(TableId tableId, TransactionId transactionId) {

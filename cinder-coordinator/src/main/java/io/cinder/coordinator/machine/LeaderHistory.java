@@ -104,7 +104,8 @@ public final class LeaderHistory {
         return OptionalLong.of(leaderships.values().stream().findFirst().orElse(CommandBatch.NO_NONCE));
     }
 
-    private boolean containsPosition(CommittedPosition position) {
+    /// Does not compare the cluster or its epoch.
+    public boolean containsPosition(CommittedPosition position) {
         Map.Entry<Long, Long> leadership = noncesByStartIndex.lowerEntry(position.logIndex());
         if (leadership == null) {
             // A node that was stopped for longer than the history reaches must still be able to start.

@@ -65,7 +65,15 @@ public enum RecordType {
     STORAGE_POLICY(195, KeyValueStore.Keyspace.STATE),
     COOLDOWN_MARKS(196, KeyValueStore.Keyspace.STATE),
     REMOTE_RANGES(197, KeyValueStore.Keyspace.STATE),
-    UNUSED_REMOTE_FILE(198, KeyValueStore.Keyspace.STATE);
+    UNUSED_REMOTE_FILE(198, KeyValueStore.Keyspace.STATE),
+
+    STANDBY(210, KeyValueStore.Keyspace.STATE),
+    STANDBY_SOURCE(211, KeyValueStore.Keyspace.STATE),
+    FOLLOWED_TABLE(212, KeyValueStore.Keyspace.STATE),
+    FOLLOWED_PARTITION(213, KeyValueStore.Keyspace.STATE),
+    STAGED_LABEL_RANGE(214, KeyValueStore.Keyspace.STATE),
+    STAGED_LABEL_PAGE(215, KeyValueStore.Keyspace.HISTORY),
+    LABEL_CHANGE(216, KeyValueStore.Keyspace.HISTORY);
 
     private final byte prefix;
     private final KeyValueStore.Keyspace keyspace;

@@ -172,7 +172,8 @@ public final class PartitionAllocator {
         return addPartition(table, key, table.getDescriptor().getSchema().bucketCount(), /* staged= */ true);
     }
 
-    private PartitionState addPartition(TableState table, long key, int bucketCount, boolean staged) {
+    /// Like [#createPartition] or [#createStagedPartition], with any `bucketCount`.
+    public PartitionState addPartition(TableState table, long key, int bucketCount, boolean staged) {
         return addPartition(
                 table, key, createPlacer().placeFirstStripe(table, key, bucketCount, store.getFeatureLevel()), staged);
     }

@@ -1,5 +1,7 @@
 package io.cinder.coordinator.routine;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.machine.HandlerRegistry;
 import io.cinder.coordinator.machine.RecordType;
@@ -29,12 +31,15 @@ import io.cinder.protocol.routine.RoutineLoadBackup;
 import io.cinder.protocol.routine.RoutineLoadJob;
 import io.cinder.protocol.routine.TopicOffsets;
 import io.cinder.protocol.rpc.Empty;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /// The replicated routine loads: their records, their reads and their removal. Confined to the event loop.
@@ -113,6 +118,19 @@ public final class RoutineLoadJobs {
 
     /// Adds paused jobs that `userName` owns. A name that is in use gets the job's ID as a suffix.
     public void restoreJobs(TableDescriptor table, RoutineLoadBackup source, String userName) {
+        addPausedJobs(table, source, userName, Map.of(), "Restored from a backup");
+    }
+
+    /// Like [#restoreJobs], and returns the IDs of the jobs that were running.
+    ///
+    /// @param tableIds maps the child tables of `source`. A job with any other finds its own by their names.
+    public List<Long> addPausedJobs(
+            TableDescriptor table,
+            RoutineLoadBackup source,
+            String userName,
+            Map<TableId, TableId> tableIds,
+            String reason) {
+        List<Long> runningIds = new ArrayList<>();
         source.offsets().forEach(entry -> offsets.restoreOffsets(table.id(), entry));
         long epochMillis = store.getStamp().epochMillis();
         for (RoutineLoadJob job : source.jobs()) {
@@ -120,20 +138,51 @@ public final class RoutineLoadJobs {
             while (hasActiveJob(table.databaseId(), name)) {
                 name += "_" + getNextJobId();
             }
+            if (job.state() == RoutineLoadJob.State.RUNNING) {
+                runningIds.add(getNextJobId());
+            }
+            List<TableId> childIds = job.spec().childTableIds();
             putJob(new RoutineLoadJob(
                     new JobEpoch(getNextJobId(), 1),
                     name,
                     table.id(),
                     userName,
-                    job.spec().withChildTableIds(List.of()),
+                    job.spec()
+                            .withChildTableIds(
+                                    tableIds.keySet().containsAll(childIds)
+                                            ? childIds.stream()
+                                                    .map(id -> requireNonNull(tableIds.get(id)))
+                                                    .toList()
+                                            : List.of()),
                     RoutineLoadJob.State.PAUSED,
-                    "Restored from a backup",
+                    reason,
                     epochMillis,
                     epochMillis,
                     job.columnNames(),
                     store.getLogIndexFromLevel3(),
                     recordsColumnTypes() ? job.columnTypes() : Map.of()));
         }
+        return runningIds;
+    }
+
+    /// Pauses the running jobs of a database, and returns their IDs.
+    public List<Long> pauseJobs(DatabaseId databaseId, String reason) {
+        List<RoutineLoadJob> running = streamActiveJobs()
+                .filter(job -> job.state() == RoutineLoadJob.State.RUNNING && isInDatabase(job, databaseId))
+                .toList();
+        running.forEach(job -> setState(job, RoutineLoadJob.State.PAUSED, reason));
+        return running.stream().map(RoutineLoadJob::getId).toList();
+    }
+
+    /// Ignores the jobs that are no longer paused.
+    public void resumeJobs(List<Long> ids) {
+        ids.forEach(id -> findJob(id)
+                .filter(job -> job.state() == RoutineLoadJob.State.PAUSED)
+                .ifPresent(job -> setState(job, RoutineLoadJob.State.RUNNING, "")));
+    }
+
+    public Set<TableId> collectTablesWithOffsets() {
+        return offsets.streamTableIds().collect(Collectors.toSet());
     }
 
     /// Erases the values in the reasons and the skipped records of the table's jobs.
@@ -195,7 +244,7 @@ public final class RoutineLoadJobs {
                 : OffsetStore.Scope.LISTED_PARTITIONS;
     }
 
-    Optional<RoutineLoadJob> findJob(long jobId) {
+    public Optional<RoutineLoadJob> findJob(long jobId) {
         return Optional.ofNullable(jobsById.get(jobId));
     }
 

@@ -73,6 +73,7 @@ public record SplitCommands(
                 && schema.partitioning() == null
                 && !partition.isDropped()
                 && !partition.getTable().isStaged()
+                && !tablets.isReadOnly(partition)
                 && !partition.getSplits().isRunning()
                 && allocator.canSplit(partition);
     }

@@ -46,7 +46,7 @@ public final class OpenTransactionReporter implements LeaderTask {
             BeginTransaction begin = transaction.request();
             OpenTransaction.TwoPhase twoPhase = transaction.twoPhase();
             boolean mayBeOrphan = twoPhase == null
-                    ? begin.source() != LoadSource.FILE_LOAD
+                    ? begin.source() != LoadSource.FILE_LOAD && begin.source() != LoadSource.STANDBY
                     : twoPhase.state().writeCount() == 0 && !transaction.isPrepared();
             if (mayBeOrphan && transaction.getBeginLogTimeMillis() <= maxBeginMillis) {
                 ReportOpenTransactions report = reports.computeIfAbsent(

@@ -103,6 +103,9 @@ public final class TransactionCommands {
     /// Returns the table of each target. Throws `TABLE_NOT_FOUND` if one fails the [TableNameCondition].
     List<TableState> getTables(BeginTransaction command) {
         List<TableState> tables = List.copyOf(Lists.transform(command.listTargets(), names::getTable));
+        if (command.source().changesRows()) {
+            catalog.checkWritable(tables.getFirst().getDescriptor().databaseId());
+        }
         if (tables.size() > 1 || command.isExtensible()) {
             checkTargets(tables.getFirst().getDescriptor().databaseId(), command);
         }

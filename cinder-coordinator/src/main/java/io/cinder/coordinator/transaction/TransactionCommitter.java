@@ -127,6 +127,17 @@ public final class TransactionCommitter {
         return new CommitTransaction.Committed(store.getLogIndex());
     }
 
+    /// Returns whether [#commitTransaction] would now commit `commit`, which has no label. It changes nothing.
+    public boolean canCommit(CommitTransaction commit) {
+        return transactions
+                .findTransaction(commit.transactionId())
+                .filter(open -> conditions.stream()
+                                .allMatch(condition ->
+                                        condition.findViolation(open, commit).isEmpty())
+                        && quorumCheck.hasQuorum(commit))
+                .isPresent();
+    }
+
     private void applyCommit(OpenTransaction transaction, CommitTransaction commit) {
         List<TabletManifest> manifests = commit.listManifests();
         OpenTransaction.TwoPhase twoPhase = transaction.twoPhase();

@@ -62,6 +62,11 @@ public final class UserRegistry {
         return Optional.ofNullable(accounts.get(name));
     }
 
+    /// Returns 0 for `root` and for an unknown user.
+    public long getCreationIndex(String name) {
+        return findAccount(name).map(UserAccount::creationIndex).orElse(0L);
+    }
+
     private void createUser(CreateUser command) {
         if (!accounts.containsKey(command.name())) {
             checkLimit("users", accounts.size() + 1, MAX_USER_COUNT);

@@ -104,6 +104,7 @@ public final class LeaderWorkScenario implements Callable<List<String>> {
         meter.measurePhase("new leader", this::startTerm);
         meter.measurePhase("first snapshots", this::readFirstSnapshots);
         meter.measurePhase("wide commits", this::commitWideLoads);
+        meter.measurePhase("standby", () -> new StandbyPhases(cluster, sales).readFirstCopyAndOneRound(TABLET_COUNT));
         meter.measurePhase("catalog", this::changeCatalog);
         meter.measurePhase("Kafka", this::assignTopicPartitions);
         meter.measurePhase("listings", this::readListings);

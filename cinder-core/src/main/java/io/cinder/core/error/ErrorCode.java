@@ -31,6 +31,7 @@ public enum ErrorCode {
     TRANSACTION_ABORTED(ErrorCategory.UNAVAILABLE),
     OUTCOME_UNKNOWN(ErrorCategory.UNAVAILABLE),
     NO_QUORUM(ErrorCategory.UNAVAILABLE),
+    READ_ONLY(ErrorCategory.UNAVAILABLE),
 
     // SQL
     SYNTAX_ERROR(ErrorCategory.INVALID_REQUEST),

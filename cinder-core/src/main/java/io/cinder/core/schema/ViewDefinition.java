@@ -43,6 +43,10 @@ public record ViewDefinition(
                 name, definer, defaultDatabase, sql, columns, comment, newSources, definerCreationIndex);
     }
 
+    public ViewDefinition withDefinerCreationIndex(long logIndex) {
+        return new ViewDefinition(name, definer, defaultDatabase, sql, columns, comment, sources, logIndex);
+    }
+
     /// For a default database that is renamed.
     public ViewDefinition withDefaultDatabase(String databaseName) {
         List<Source> renamed = sources.stream()

@@ -226,6 +226,12 @@ public final class LoadTransaction {
         return createCommit(Fingerprint.NONE, LoadCounters.ZERO);
     }
 
+    /// Like [#describeParts], and leaves the abort to the coordinators too, which never ask this node about it.
+    public CommitTransaction handOverParts() {
+        context.running().removeTransaction(id);
+        return describeParts();
+    }
+
     CommitTransaction createCommit(Fingerprint fingerprint, LoadCounters counters) {
         List<TableWrite> writes =
                 routers.values().stream().map(TabletRouter::createWrite).toList();

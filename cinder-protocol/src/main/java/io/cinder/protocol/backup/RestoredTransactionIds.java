@@ -2,7 +2,10 @@ package io.cinder.protocol.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.math.LongMath;
 import io.cinder.core.id.TransactionId;
+import io.cinder.protocol.metadata.TransactionSet;
+import java.util.Arrays;
 
 /// Gives the transactions in a backup negative IDs, which no cluster allocates. Rows and labels get the same ones, so a
 /// restored load can still be reverted.
@@ -21,5 +24,12 @@ public final class RestoredTransactionIds {
     public static TransactionId mapId(TransactionId id) {
         checkArgument(id.value() < OFFSET, "transactionId=%s is not below offset=%s", id, OFFSET);
         return new TransactionId(Math.subtractExact(id.value(), OFFSET));
+    }
+
+    /// Maps each ID as [#mapId] does. A range from the lowest ID keeps its start.
+    public static TransactionSet mapIds(TransactionSet ids) {
+        return new TransactionSet(Arrays.stream(ids.bounds())
+                .map(bound -> LongMath.saturatedSubtract(bound, OFFSET))
+                .toArray());
     }
 }

@@ -98,6 +98,10 @@ public enum Feature {
     /// Writes that belong to the transaction of a SQL session: `GetClosedTransactions` and `CommitWithDeletes`.
     SQL_TRANSACTIONS(FeatureLevel.LEVEL_4, "A write in a SQL transaction"),
 
+    /// The messages of the packages `standby` with their records, the label log, `LoadSource.STANDBY`, the error code
+    /// `READ_ONLY`, and `lastRemovalIndex` of releases.
+    STANDBYS(FeatureLevel.LEVEL_4, "A standby"),
+
     /// Transactions with several table writes: `otherTargets` and `isExtensible` of a begin, `AddTargets`,
     /// `otherWrites` of a commit, the table of `CreatePartitions`, `childRowCount` of counters, the positions of
     /// tables in label records and backups, the `targets` of `StartWrite`, a `BeginTwoPhase` without a table,

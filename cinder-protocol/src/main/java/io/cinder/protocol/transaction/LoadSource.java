@@ -8,5 +8,11 @@ public enum LoadSource {
     ROUTINE_LOAD,
     RESTORE,
     VIEW_REPAIR,
-    REWRITE
+    REWRITE,
+    STANDBY;
+
+    /// Returns false if it only derives, moves or copies rows, and so may write to a read-only database.
+    public boolean changesRows() {
+        return this != VIEW_REPAIR && this != REWRITE && this != STANDBY;
+    }
 }

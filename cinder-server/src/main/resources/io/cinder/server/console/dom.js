@@ -1,8 +1,8 @@
 // Builds elements. Strings only ever become text nodes, so values from the cluster cannot inject markup.
 
-const SUCCESS_STATES = ['ALIVE', 'VISIBLE', 'COMMITTED', 'LOADED', 'FINISHED', 'RUNNING', 'COMPLETE'];
-const NEUTRAL_STATES = ['DUPLICATE', 'LOADING', 'PREPARE', 'PREPARED', 'BUILDING'];
-const FAILURE_STATES = ['DEAD', 'ABORTED', 'CANCELLED', 'LABEL_CONFLICT'];
+const SUCCESS_STATES = ['ALIVE', 'VISIBLE', 'COMMITTED', 'LOADED', 'FINISHED', 'RUNNING', 'COMPLETE', 'FOLLOWING'];
+const NEUTRAL_STATES = ['DUPLICATE', 'LOADING', 'PREPARE', 'PREPARED', 'BUILDING', 'COPYING', 'SOURCE'];
+const FAILURE_STATES = ['DEAD', 'ABORTED', 'CANCELLED', 'LABEL_CONFLICT', 'FAILING'];
 /** Longer cells wrap. Shorter ones, such as times and numbers, stay on one line. */
 const MAX_UNWRAPPED_LENGTH = 30;
 

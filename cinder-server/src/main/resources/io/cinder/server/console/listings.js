@@ -1,7 +1,7 @@
 // Lists tables, loads, load jobs and running statements.
 
 import { formatPrefixPattern, MAX_ROW_COUNT, queryObjects } from './api.js';
-import { createBadge, createElement, createNote, createTable, formatBytes, formatCount, formatNumber } from './dom.js';
+import { createBadge, createElement, createNote, createTable, formatBytes, formatCount, formatNumber, getElement } from './dom.js';
 
 const MAX_LOAD_COUNT = 50;
 /** One further row shows that the list is incomplete. */
@@ -105,6 +105,20 @@ function formatRoutineLoad(job) {
     job.Lag && formatNumber(Object.values(JSON.parse(job.Lag)).reduce((sum, lag) => sum + Number(lag), 0));
   const partitionCount = Object.keys(JSON.parse(job.Progress)).length;
   return [job.Name, createBadge(job.State), partitionCount, totalLag, job.ReasonOfStateChanged ?? ''];
+}
+
+/** Hides its section in a cluster without standbys and sources. */
+export async function listStandbys() {
+  const rows = (await queryObjects('', 'SHOW STANDBY')).map((database) => [
+    database.Database,
+    createBadge(database.State),
+    database.LagMs === null ? '' : `${formatNumber(database.LagMs / 1000)} s`,
+    database.SourceTime?.split('.')[0] ?? '',
+    database.Source ?? '',
+    database.Error,
+  ]);
+  getElement('standby-section').hidden = rows.length === 0;
+  return [createTable(['Database', 'State', 'Lag', 'Shows (UTC)', 'Source', 'Error'], rows, '')];
 }
 
 /** Totals the running statements by user, with the heaviest user first. Only an administrator sees those of others. */

@@ -4,7 +4,7 @@ import { executeSql, fetchJson, signIn, signOut, takeSignOutReason } from './api
 import { createNote, getElement, renderContent, setContent } from './dom.js';
 import { showHealth, showOutage } from './health.js';
 import { describeLabel } from './labels.js';
-import { listFileLoads, listLoads, listRoutineLoads, listStatements, listTables } from './listings.js';
+import { listFileLoads, listLoads, listRoutineLoads, listStandbys, listStatements, listTables } from './listings.js';
 import { showCluster } from './overview.js';
 import { listQueryStatements, listQueryUsers, listViews, refreshActivity } from './queries.js';
 import { plotCommits, plotNodeCounters } from './rates.js';
@@ -30,6 +30,7 @@ const DATABASE_LISTINGS = {
 };
 const LISTINGS = {
   'loads': () => listLoads({ prefix: getText('load-prefix'), failedOnly: getElement('failed-only').checked, search }),
+  'standbys': listStandbys,
   'statements': listStatements,
   'query-users': listQueryUsers,
   'query-statements': listQueryStatements,

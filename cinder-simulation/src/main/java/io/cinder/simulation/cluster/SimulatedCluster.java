@@ -79,7 +79,18 @@ public final class SimulatedCluster {
                 ClusterSettings.drawSettings(simulation.getRandom()).withMinRunBytes(writesRuns ? 1 : Long.MAX_VALUE));
     }
 
+    /// Returns a further cluster on the network of another, which may rewrite its partitions by bucket.
+    public static SimulatedCluster forStandby(Simulation simulation) {
+        ClusterSettings settings = ClusterSettings.drawSettings(simulation.getRandom());
+        return new SimulatedCluster(
+                simulation, simulation.getRandom().nextBoolean() ? settings.withRewrites() : settings, "standby-");
+    }
+
     SimulatedCluster(Simulation simulation, ClusterSettings settings) {
+        this(simulation, settings, "");
+    }
+
+    private SimulatedCluster(Simulation simulation, ClusterSettings settings, String namePrefix) {
         this.simulation = simulation;
         this.settings = settings;
         this.fileStore = new SimulatedFileStore(simulation.getRandom());
@@ -87,21 +98,21 @@ public final class SimulatedCluster {
         this.objectStore = new SimulatedObjectStore(simulation.getRandom());
         var addressesByName = new LinkedHashMap<String, Address>();
         for (int number = 1; number <= settings.coordinatorCount(); number++) {
-            SimulatedProcess process = simulation.addProcess("coordinator-" + number);
+            SimulatedProcess process = simulation.addProcess(namePrefix + "coordinator-" + number);
             addressesByName.put(process.getName(), process.getAddress());
             coordinators.add(new SimulatedCoordinator(process, settings, addressesByName));
         }
         List<Address> addresses = List.copyOf(addressesByName.values());
         for (int number = 1; number <= settings.nodeCount(); number++) {
             nodes.add(new SimulatedNode(
-                    simulation.addProcess("node-" + number),
+                    simulation.addProcess(namePrefix + "node-" + number),
                     settings,
                     addresses,
                     "rack-" + number % settings.rackCount(),
                     fileStore,
                     objectStore));
         }
-        clientProcess = simulation.addProcess("client");
+        clientProcess = simulation.addProcess(namePrefix + "client");
         coordinatorClient =
                 new RetryingCoordinatorClient(clientProcess.getEnvironment(), clientProcess.getRpc(), addresses);
     }

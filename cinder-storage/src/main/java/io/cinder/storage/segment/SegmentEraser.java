@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -51,7 +52,7 @@ public final class SegmentEraser {
         SegmentMerger.checkSchemaIsCurrent(schema, segment);
         writer.startSegment();
         while (hasMoreRowGroups()) {
-            copyNextRowGroup(retainedVersions, erasedRows, /* isExport= */ false);
+            copyNextRowGroup(retainedVersions, erasedRows, LongUnaryOperator.identity(), /* isExport= */ false);
             output.write(encoded.getContents());
             encoded.setPosition(0);
         }
@@ -74,10 +75,20 @@ public final class SegmentEraser {
             IntFunction<DeleteVector> erasedRows,
             UnaryOperator<TransactionId> idMapper,
             int targetBytes) {
+        return exportSegment(versions, erasedRows, idMapper, LongUnaryOperator.identity(), targetBytes);
+    }
+
+    /// Like the other overload, with new versions. `versionMapper` keeps the order of `versions`.
+    public Optional<ByteBuffer> exportSegment(
+            VersionSet versions,
+            IntFunction<DeleteVector> erasedRows,
+            UnaryOperator<TransactionId> idMapper,
+            LongUnaryOperator versionMapper,
+            int targetBytes) {
         writer.startSegment();
         rowVersions.clear();
         while (hasMoreRowGroups() && encoded.getPosition() < targetBytes) {
-            copyNextRowGroup(versions, erasedRows, /* isExport= */ true);
+            copyNextRowGroup(versions, erasedRows, versionMapper, /* isExport= */ true);
         }
         if (rowVersions.isEmpty()) {
             return Optional.empty();
@@ -85,13 +96,19 @@ public final class SegmentEraser {
         List<SegmentVersion> entries = segment.readVersions().stream()
                 .filter(entry -> rowVersions.contains(entry.version()))
                 .map(entry -> new SegmentVersion(
-                        entry.version(), idMapper.apply(entry.transactionId()), rowVersions.count(entry.version())))
+                        versionMapper.applyAsLong(entry.version()),
+                        idMapper.apply(entry.transactionId()),
+                        rowVersions.count(entry.version())))
                 .toList();
         writer.finishSegment(schema, columns, entries, /* minSnapshot= */ 0);
         return Optional.of(ByteBuffer.wrap(encoded.copyContents()));
     }
 
-    private void copyNextRowGroup(VersionSet versions, IntFunction<DeleteVector> erasedRows, boolean isExport) {
+    private void copyNextRowGroup(
+            VersionSet versions,
+            IntFunction<DeleteVector> erasedRows,
+            LongUnaryOperator versionMapper,
+            boolean isExport) {
         DeleteVector erased = erasedRows.apply(nextRowGroupIndex);
         ColumnBatch batch = readRowGroup(nextRowGroupIndex++);
         if (isExport && schema.isKeyTable()) {
@@ -105,6 +122,7 @@ public final class SegmentEraser {
                 .toArray();
         for (int row : rows) {
             rowVersions.add(versionsByRow[row]);
+            versionsByRow[row] = versionMapper.applyAsLong(versionsByRow[row]);
         }
         if (rows.length > 0) {
             writeRows(batch, rows);

@@ -47,6 +47,9 @@ class UnfinalizedClusterTest {
 
     /// `DIRECTORY` stands for the import directory.
     private static final List<String> NEW_STATEMENTS = List.of(
+            "ENABLE STANDBY FOR retail",
+            "CREATE STANDBY other FROM '127.0.0.1:1'",
+            "PROMOTE STANDBY retail FORCE",
             "CREATE MATERIALIZED VIEW totals AS SELECT code, COUNT(*) FROM receipts GROUP BY code",
             "CREATE TABLE stock (id INT, units INT) PRIMARY KEY (id)",
             "CREATE TABLE stock (id INT, units INT) UNIQUE KEY (id)",
