@@ -23,6 +23,7 @@ class WorkPacerTest {
     @Test
     void keepsMinimumShareUnderContentionAndRecoversAfterIt() {
         assertThat(measureProcessorUse(true, 0)).isGreaterThan(0.95);
+        assertThat(measureProcessorUse(true, STEP_NANOS)).isBetween(0.15, 0.17);
         assertThat(measureProcessorUse(true, STEP_NANOS / 2)).isBetween(0.15, 0.17);
         assertThat(pacer.getUsefulTaskCount()).isEqualTo(1);
         assertThat(measureProcessorUse(true, 0)).isGreaterThan(0.95);
