@@ -165,3 +165,4 @@ current ones. It has four kinds of entries:
 - [Fourteen contradictions in the manual, and LIMIT-11 and LIMIT-12](contradictions.md)
 - [Known traps and their tests](known-traps.md)
 - [An independent check of the promises](promise-check.md)
+- [The check of the promises before 0.4.0](promise-check-0.4.0.md)
