@@ -1,5 +1,6 @@
 package io.cinder.load.kafka;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import io.cinder.core.error.CinderException;
@@ -47,9 +48,11 @@ public final class KafkaEventLog implements EventLog {
     private AdminPool.@Nullable Client adminClient;
     private CompletableFuture<?> watch = CompletableFuture.allOf();
 
+    /// 0 without a reader.
+    private volatile int readerBatchBytes;
+
     // Confined to the consumer's thread, and created there because its constructor resolves host names.
     private @Nullable PartitionReader reader;
-    private int readerBatchBytes;
     private final Supplier<Optional<SchemaRegistry>> registry = Suppliers.memoize(() ->
             RegistrySettings.parseSettings(decryptSpec().sourceProperties()).map(SchemaRegistry::new));
 
@@ -100,27 +103,30 @@ public final class KafkaEventLog implements EventLog {
 
     @Override
     public CompletableFuture<EventBatch> fetchBatch(TopicOffsets start, int maxBytes) {
-        return submitCall(consumerThread, () -> {
-            // A consumer's fetch size is fixed, and is small if many tasks started with it.
-            if (maxBytes / 4 > readerBatchBytes) {
-                closeReader();
-            }
-            if (reader == null) {
-                // A consumer that cannot reach its brokers only returns nothing, so this request also reports the
-                // cause.
-                int leaderCount = getAdmin().countLeaders(start);
-                // The consumer holds a response of each broker.
-                reader = new PartitionReader(
-                        decryptSpec(), getAdmin(), start, Math.ceilDiv(maxBytes, leaderCount), openMemory());
-                readerBatchBytes = maxBytes;
-            }
-            EventBatch batch = reader.readBatch(start, maxBytes);
+        // A consumer's fetch size is fixed, and is small if many tasks started with it.
+        if (readerBatchBytes > 0 && maxBytes / 4 <= readerBatchBytes) {
+            return submitCall(consumerThread, () -> readBatch(start, maxBytes));
+        }
+        // A consumer that cannot reach its brokers only returns nothing, so this request also reports the cause. It
+        // precedes the consumer's thread, which each job would otherwise hold while a broker stalls.
+        return submitAdminCall(() -> getAdmin().countLeaders(start))
+                .thenCompose(leaderCount -> submitCall(consumerThread, () -> {
+                    closeReader();
+                    // The consumer holds a response of each broker.
+                    reader = new PartitionReader(
+                            decryptSpec(), getAdmin(), start, Math.ceilDiv(maxBytes, leaderCount), openMemory());
+                    readerBatchBytes = maxBytes;
+                    return readBatch(start, maxBytes);
+                }));
+    }
+
+    private EventBatch readBatch(TopicOffsets start, int maxBytes) throws ExecutionException, InterruptedException {
+            EventBatch batch = requireNonNull(reader).readBatch(start, maxBytes);
             Optional<SchemaRegistry> schemaSource = registry.get();
             if (schemaSource.isPresent()) {
                 batch.setSchemas(schemaSource.get().resolveSchemas(batch.listSchemaIds()));
             }
             return batch;
-        });
     }
 
     @Override
@@ -165,6 +171,7 @@ public final class KafkaEventLog implements EventLog {
     private void closeReader() {
         PartitionReader closedReader = reader;
         reader = null;
+        readerBatchBytes = 0;
         if (closedReader != null) {
             closedReader.close();
         }
