@@ -49,7 +49,8 @@ Two earlier pairs of runs started the slow nodes at an unknown time, on a machin
 
 Each job had a consumer on up to five nodes, each with two threads and an admin client, and every poll of the leader repeated every job. Now an idle task has no consumer,
 one request watches all idle partitions of a node, admin clients are shared, and a poll omits running assignments. Assigning no task to an idle job would have been simpler
-for the nodes, but waking it through the leader takes about 2 s.
+for the nodes, but waking it through the leader takes about 2 s. While the broker stalled, each retrying task still held a consumer's thread, about 500 on
+each node. A task now starts that thread only after the broker has answered its first request.
 
 | Three nodes, three partitions a job | No job | Before: 100 jobs | After: 1,000 jobs |
 |---|--:|--:|--:|

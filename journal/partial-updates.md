@@ -53,7 +53,19 @@ That fails for a concurrent change that has itself built on the old row: it woul
 
 It first wrote partial rows. An independent test then updated 3,000 rows of 60 KB, whose strings exceeded the memory for completion, so the
 column could not be read until a revert. After an update of 3 million rows, two sums took 57 CPU-seconds instead of 1.3. The statement reads
-its rows anyway, so it now writes them whole. Partial loads still have both problems: each of their row groups decodes its donors' chunks again.
+its rows anyway, so it now writes them whole. 
+
+Partial loads have since been bounded by bytes, as described below, but their first scan remains slow. On one node of an overloaded machine,
+2 million of 3 million keys were updated, three times for each build. A scan of whole rows took 1.4 to 2.1 s there.
+
+| Build | First scan, s | CPU seconds with the merges |
+|---|---|---|
+| Before | 21.7 to 22.8 | 50.0 to 56.6 |
+| A merge reads no dictionaries ahead, and a scan keeps its lookups for the next column | 17.2 to 19.7 | 49.7 to 53.0 |
+
+The two changes were measured only together. The merges take 55% of the samples and the scan 21%. Of the completion, 44% is looking up each key in all
+segments, most of which are the load's own, and 27% is decoding the same dictionaries again. Completing the load's segments together by key range
+would remove both for a merge, but not for a scan, which reads one segment after the other.
 
 ## Deleted keys and purges
 

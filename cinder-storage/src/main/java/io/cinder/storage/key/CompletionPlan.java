@@ -31,7 +31,7 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the rows from which the incomplete rows of some row groups inherit, and copies their values a column at a
-/// time. It blocks; one thread at a time.
+/// time. It blocks, and is immutable.
 final class CompletionPlan {
     private final TableSchema schema;
     private final List<RowGroup> batch;

@@ -3,6 +3,10 @@ package io.cinder.storage.key;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
 import com.google.common.base.Utf8;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.error.CinderException;
@@ -41,11 +45,21 @@ final class RowCompleter {
     /// as the bound is up to twice their size.
     private static final int MAX_SLICE_STRING_BYTES = 4 << 20;
 
+    /// Four row groups of a load, whose plans take about 2 MB.
+    private static final int MAX_RECENT_PLAN_ROW_COUNT = 1 << 13;
+
     private final TableSchema schema;
     private final VersionSet revertedVersions;
     private final List<KeySegment> segments;
     private final Map<KeySegment, Chunks> incomplete = new LinkedHashMap<>();
     private final StringLengths stringLengths;
+
+    /// A scan reads the columns of a row group one after the other.
+    private final Supplier<Cache<List<RowGroup>, CompletionPlan>> recentPlans = Suppliers.memoize(() -> CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(MAX_RECENT_PLAN_ROW_COUNT)
+            .<List<RowGroup>, CompletionPlan>weigher((batch, _) -> batch.stream().mapToInt(RowGroup::getRowCount).sum())
+            .build());
 
     /// The segments that may have a row from which an incomplete one inherits.
     private final List<Donor> donors = new ArrayList<>();
@@ -188,7 +202,7 @@ final class RowCompleter {
                 return chunks;
             }
             List<RowGroup> batch = isSmall ? selectBatch(rowGroup, missing.getFirst()) : List.of(rowGroup);
-            var plan = new CompletionPlan(schema, donors, batch, this::checkPredecessorsExist);
+            var plan = getPlan(batch);
             for (Column column : missing) {
                 Iterator<RowGroup> members = batch.iterator();
                 plan.encodeChunks(column, (chunk, sizeBytes) -> {
@@ -199,6 +213,15 @@ final class RowCompleter {
             }
         }
         return chunks;
+    }
+
+    private CompletionPlan getPlan(List<RowGroup> batch) {
+        CompletionPlan plan = recentPlans.get().getIfPresent(batch);
+        if (plan == null) {
+            plan = new CompletionPlan(schema, donors, batch, this::checkPredecessorsExist);
+            recentPlans.get().put(batch, plan);
+        }
+        return plan;
     }
 
     /// Returns `first`, and the other row groups of small segments that need `column` and can keep the result.

@@ -162,6 +162,10 @@ final class MergeRounds {
         if (SegmentFormat.usesFirstVersion(schema) || rowCount < MIN_MERGED_DICTIONARY_ROW_COUNT) {
             return dictionaries;
         }
+        // Reading their dictionaries ahead would compute those chunks twice.
+        if (inputs.stream().anyMatch(input -> input.segment().hasComputedChunks())) {
+            return dictionaries;
+        }
         long remainingBytes = inputs.stream()
                         .mapToLong(input -> input.segment().getMaxRowGroupBytes())
                         .sum()

@@ -94,6 +94,10 @@ public final class Segment {
         return new Segment(source, footer, binding, chunks);
     }
 
+    boolean hasComputedChunks() {
+        return computed != null;
+    }
+
     /// Converts a mask of the stored row groups to one of this segment's.
     public RowMask convertMask(RowMask stored) {
         return computed == null ? stored : computed.getSlices().sliceMask(stored);

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import io.cinder.core.batch.ColumnBatch;
 import io.cinder.core.batch.LongVector;
@@ -144,6 +147,39 @@ class RowCompleterTest {
                         .openSegment(segments.getLast())
                         .getRowGroupCount())
                 .isOne();
+    }
+
+    /// An expected failure of a known issue: one pass over the partial rows should read each stored chunk once.
+    @Test
+    void knownBugReadsInheritedChunkAgainForEachRowGroup() {
+        addLoad(createLoad(COLUMNS, 90_000, 50_000, 0));
+        addLoad(createLoad(List.of(COLUMNS.get(0), COLUMNS.get(3)), 90_000, 70_000, 0));
+        Segment stored = segments.getFirst().getSegment();
+        Multiset<Integer> readLengths = HashMultiset.create();
+        var countingSource = new SegmentSource() {
+            @Override
+            public long getSizeBytes() {
+                return stored.getSizeBytes();
+            }
+
+            @Override
+            public ByteBuffer readRange(long offset, int length) {
+                readLengths.add(length);
+                return stored.getSource().readRange(offset, length);
+            }
+        };
+        Segment counted = Segment.open(countingSource).bindVersion(1, new TransactionId(1));
+        segments.set(0, new KeySegment(new SegmentSelection(counted, VersionSet.ALL), memory));
+        readLengths.clear();
+        counted.readChunk(0, COLUMNS.get(2));
+        int chunkLength = Iterables.getOnlyElement(readLengths);
+
+        Segment completed = createView(2, reverts).getCompleter().openSegment(segments.getLast());
+        for (int index = 0; index < completed.getRowGroupCount(); index++) {
+            completed.readChunk(index, COLUMNS.get(2));
+        }
+
+        assertThat(readLengths.count(chunkLength)).isGreaterThan(30);
     }
 
     @Test

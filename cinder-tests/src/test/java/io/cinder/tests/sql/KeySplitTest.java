@@ -112,6 +112,22 @@ class KeySplitTest {
         assertTotals("", ROW_COUNT, ROW_COUNT * 3 / 2 + 10);
     }
 
+    /// An expected failure of a known issue: the partition should split too, and before `stock`, which is loaded later.
+    @Test
+    void knownBugKeepsBucketCountOfTableWithPartitions() {
+        createTable(1);
+        query("""
+                CREATE TABLE daily (id BIGINT, units INT, code BIGINT, day DATE) PRIMARY KEY (id, day)
+                PARTITION BY date_trunc('day', day) DISTRIBUTED BY HASH (id) BUCKETS 1""");
+        String rows = formatRows(0, 2 * ROW_COUNT, 1).replace("\n", ",2027-01-08\n");
+        cluster.getClient().pushBatch(Push.ofText(database, "daily", "daily", rows));
+        pushRows("large", 0, 2 * ROW_COUNT, 1);
+
+        waitForBuckets(4);
+
+        assertThat(query("SHOW TABLETS FROM daily")).hasSize(1);
+    }
+
     private void createTable(int replicaCount) {
         database = cluster.createDatabase("""
                 CREATE TABLE stock (id BIGINT, units INT, code BIGINT) PRIMARY KEY (id)
