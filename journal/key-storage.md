@@ -71,6 +71,22 @@ At 100 million keys, a sum took 0.6 CPU-seconds, and 1.8 at a snapshot of 1,500 
 `bench keys` then ran on three nodes with two disks each, 6 million keys and a history of 8 s. During its 10,000 changes a second, one node
 was killed and rebuilt from empty disks, and a fourth was added. All 301 answers were right.
 
+## An index larger than memory
+
+`bench keys` sent 20,000 changes a second for 40 s to 30 million keys on one node with three cores, at a load average above 100. Their filters take
+45 MB. A heap of 256 MB caches at most 20 MB of indexes, and in that run files above 4 MB were also evicted from the page cache every 0.2 s. Each
+column is one run, and all 803 answers of each were right.
+
+| | Heap of 3 GB | 256 MB, with eviction |
+|---|--:|--:|
+| Push p50 / p99, ms | 31 / 136 | 24 / 124 |
+| Lookup p50 / p99, ms | 28 / 177 | 28 / 739 |
+| Median scan, s | 0.9 | 3.2 |
+| Changes per CPU-second, with the queries | 19,200 | 13,500 |
+| Read from the disk since the start, GB | 2.1 | 14.6 |
+
+The host of the virtual disk may have cached those bytes, so a disk with slow seeks would cost more.
+
 ## What each change gained
 
 | Change | Before | After |

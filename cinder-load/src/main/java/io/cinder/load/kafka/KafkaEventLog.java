@@ -1,6 +1,7 @@
 package io.cinder.load.kafka;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import io.cinder.core.error.CinderException;
@@ -121,12 +122,12 @@ public final class KafkaEventLog implements EventLog {
     }
 
     private EventBatch readBatch(TopicOffsets start, int maxBytes) throws ExecutionException, InterruptedException {
-            EventBatch batch = requireNonNull(reader).readBatch(start, maxBytes);
-            Optional<SchemaRegistry> schemaSource = registry.get();
-            if (schemaSource.isPresent()) {
-                batch.setSchemas(schemaSource.get().resolveSchemas(batch.listSchemaIds()));
-            }
-            return batch;
+        EventBatch batch = requireNonNull(reader).readBatch(start, maxBytes);
+        Optional<SchemaRegistry> schemaSource = registry.get();
+        if (schemaSource.isPresent()) {
+            batch.setSchemas(schemaSource.get().resolveSchemas(batch.listSchemaIds()));
+        }
+        return batch;
     }
 
     @Override

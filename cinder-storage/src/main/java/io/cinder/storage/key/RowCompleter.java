@@ -4,10 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.Cache;
 import com.google.common.base.Utf8;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.cinder.core.batch.LongVector;
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
@@ -28,6 +27,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// Gives the partial rows of one [KeyView] the values that they inherit. Thread-safe; its reads block.
@@ -55,11 +55,13 @@ final class RowCompleter {
     private final StringLengths stringLengths;
 
     /// A scan reads the columns of a row group one after the other.
-    private final Supplier<Cache<List<RowGroup>, CompletionPlan>> recentPlans = Suppliers.memoize(() -> CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(MAX_RECENT_PLAN_ROW_COUNT)
-            .<List<RowGroup>, CompletionPlan>weigher((batch, _) -> batch.stream().mapToInt(RowGroup::getRowCount).sum())
-            .build());
+    private final Supplier<Cache<List<RowGroup>, CompletionPlan>> recentPlans =
+            Suppliers.memoize(() -> CacheBuilder.newBuilder()
+                    .concurrencyLevel(1)
+                    .maximumWeight(MAX_RECENT_PLAN_ROW_COUNT)
+                    .<List<RowGroup>, CompletionPlan>weigher((batch, _) ->
+                            batch.stream().mapToInt(RowGroup::getRowCount).sum())
+                    .build());
 
     /// The segments that may have a row from which an incomplete one inherits.
     private final List<Donor> donors = new ArrayList<>();
