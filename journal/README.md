@@ -155,6 +155,7 @@ current ones. It has four kinds of entries:
 - [Against ClickHouse and DuckDB](peer-comparison.md)
 - [Scale](scale.md)
 - [Measuring the steady state](steady-state.md)
+- [Sharing a small node between requests and background work](cpu-sharing.md)
 - [Tail latency under node faults and file loads](tail-latency.md)
 - [Black Friday on 240 machines](black-friday.md)
 - [Two hours with expiry](two-hour-run.md)

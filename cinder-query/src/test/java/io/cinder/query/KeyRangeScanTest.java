@@ -50,6 +50,16 @@ class KeyRangeScanTest {
     }
 
     @Test
+    void excludesNullsAndBoundsFromRangeThatCoversAllOtherValues() {
+        long valueCount = rows.stream().filter(row -> row.get(2) != null).count();
+
+        assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE optional >= 0 AND k >= 0"))
+                .containsExactly(Long.toString(valueCount));
+        assertThat(cluster.queryRows("SELECT COUNT(*) FROM t WHERE id > 0 AND id < " + (ROW_COUNT - 1)))
+                .containsExactly(Integer.toString(ROW_COUNT - 2));
+    }
+
+    @Test
     void groupsStringsThatDifferInOneByteOrInLength() {
         Map<Object, Long> expected = rows.stream().collect(Collectors.groupingBy(List::getLast, Collectors.counting()));
         assertThat(cluster.queryRows("SELECT name, COUNT(*) FROM t GROUP BY name"))

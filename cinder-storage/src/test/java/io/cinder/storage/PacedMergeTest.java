@@ -19,7 +19,8 @@ class PacedMergeTest {
     /// A load of this many rows has 1 KB, and goes to a pack.
     private static final int ROW_COUNT = 200;
 
-    private final StorageCluster cluster = new StorageCluster(1, createConfig(), 1);
+    /// Its memory holds two merges.
+    private StorageCluster cluster = new StorageCluster(1, createConfig(40 << 20), 1);
 
     @Test
     void mergesSmallLoadsWhilePassGetsNoCpuTime() {
@@ -56,14 +57,11 @@ class PacedMergeTest {
     void leavesMergeToPeerOnlyWhileItRenewsItsClaim() {
         cluster.runLoads(6, 20, ALL_NODES);
         // Its timeout is 1.08 s.
-        var claim = new ClaimMerge(new NodeId(0), TABLET, new long[] {1, 6}, 1_500_000);
+        var claim = new ClaimMerge(new NodeId(0), TABLET, new long[] {1, 7}, 1_500_000);
         cluster.getNode(0).stallWorkers(EnumSet.of(WorkClass.BACKGROUND, WorkClass.BULK));
 
         for (int index = 0; index < 20; index++) {
-            IntStream.of(1, 2)
-                    .forEach(nodeIndex -> cluster.getNode(0)
-                            .getRpc()
-                            .send(cluster.getNode(nodeIndex).getAddress(), claim));
+            sendClaim(claim);
             cluster.simulation.runFor(Duration.ofMillis(300));
         }
         assertThat(countCompactedRows(1, 2)).isZero();
@@ -72,8 +70,33 @@ class PacedMergeTest {
         assertThat(countCompactedRows(1, 2)).isPositive();
     }
 
-    /// The memory holds two merges, and a merge of 4 KB is large.
-    private static StorageConfig createConfig() {
+    /// This memory allows the footers of 36 segments, so loads wait from 72.
+    @Test
+    void stopsWaitingForPassOfPeerOnceLoadsWait() {
+        cluster = new StorageCluster(1, createConfig(64 << 10), 1);
+        var claim = new ClaimMerge(new NodeId(0), TABLET, new long[] {1, 2}, 100_000_000);
+        cluster.runLoads(1, ROW_COUNT, ALL_NODES);
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        cluster.getNode(0).stallWorkers(EnumSet.of(WorkClass.BACKGROUND));
+        sendClaim(claim);
+
+        cluster.runLoads(60, ROW_COUNT, ALL_NODES);
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(countCompactedRows(1, 2)).isZero();
+
+        cluster.runLoads(20, ROW_COUNT, ALL_NODES);
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(countCompactedRows(1, 2)).isPositive();
+    }
+
+    private void sendClaim(ClaimMerge claim) {
+        IntStream.of(1, 2)
+                .forEach(index ->
+                        cluster.getNode(0).getRpc().send(cluster.getNode(index).getAddress(), claim));
+    }
+
+    /// A merge of 4 KB is large.
+    private static StorageConfig createConfig(long memoryBytes) {
         StorageConfig base = StorageCluster.PACK_CONFIG;
         return new StorageConfig(
                 base.files(),
@@ -87,7 +110,7 @@ class PacedMergeTest {
                         1000,
                         128,
                         256 << 10,
-                        40 << 20,
+                        memoryBytes,
                         Duration.ofDays(1)),
                 base.repair(),
                 base.heartbeatInterval(),

@@ -133,7 +133,8 @@ final class DeferredMerges {
     /// @param maxStartNanos a later pass selects nothing yet, so that a peer's claims arrive first
     List<Rowset> selectInputs(List<Rowset> rowsets, Set<Rowset> unavailable, long maxStartNanos) {
         List<Rowset> inputs = new ArrayList<>();
-        if (isPassRunning() && resumeNanos - maxStartNanos <= 0) {
+        // A peer with a larger heap may still pace its pass when loads already wait for this replica.
+        if (isPassRunning() && (resumeNanos - maxStartNanos <= 0 || countExcessSegments() > 0)) {
             List<Rowset> available = rowsets.stream()
                     .filter(rowset -> belongsToPass(rowset) && !unavailable.contains(rowset))
                     .sorted(Comparator.comparingLong(
