@@ -62,6 +62,7 @@ Each row is one seed of 30 s. The dashboards' scans took 8 / 186 to 190 ms in al
 | Without a quarter more time for the last tenth | 214 / 574 | 1,111 | 9 |
 
 Fewer suspicions alone make lookups slower, because they had been a crude way to avoid slow nodes. The extra quarter stays, because real tablets differ in size.
+Hedging the dashboards' scans after 20, 80 or 120 ms instead of 40 gave them a p99 of 166, 210 and 234 ms, for 1,673, 595 and 433 hedges a second. That delay stays.
 A suspected node now gets a probe every 500 ms, and every 50 ms only while requests avoid it.
 
 ## Requests to the leader
@@ -71,6 +72,18 @@ A suspected node now gets a probe every 500 ms, and every 50 ms only while reque
 - **After the leader's failure, commits took 110 ms, but pushes finished in waves 2 to 4 s apart.** Kafka loads, which had no views, did not. Snapshots took that long on the new leader, whose code was
   cold and whose host lost 1.3 of 4 vCPUs. A changed layout made each push wait for two: the table's, and after its last byte, the views'. It now reads both at its begin. That gain is not measured by itself.
 - **The main event loop has no large item.** On 16 machines, system calls for sockets took a quarter of it, and no function of ours over 8% with its callees. Publishes took 2% and probes 1%.
+  A node sent about 230 messages a second, but its machine 20,000 TCP segments of 1,100 bytes. So the tunnel's cost follows the bytes, and fewer heartbeats or polls would save
+  little. Of those bytes, segments were 65%, view deltas 22% and copies of merges 12%.
 
 A client's "last byte" is the return of its last write, when up to 4 MB are still in its socket. At the 85 MB/s of one connection there, that is 30 to 45 ms of every push.
 `cinder_push_final_step_seconds` starts when the server has that byte.
+On 16 machines at cb0c847b, that was about 42 / 400 ms where the clients saw 75 / 508. The means were 35 ms until the last chunk was encoded, 22 for its replicas and 9 for the commit.
+No backlog formed in that run.
+
+## Two costs that remain
+
+Profiles on six shared cores found no single cause for either, so neither was changed.
+
+- **A small push on a cold cluster.** At 67 pushes of 1 MB a second, applying entries was 22% of the coordinators' main loops, syncs 9% and socket writes 9%. No other function had 4% by itself.
+- **Late rows in 400 partitions** cost 4.0 times as much under the profiler, on cores that this saturated. The nodes' samples grew fivefold: 39% of the growth in their event loops, 24% in the compiler, and 20% in merges and
+  copies. The largest function, which lists a tablet's unmerged segments, had 5% of the loops. The cost is that of 1,200 replicas with a segment each, so only a segment that late partitions share would meet the target.
