@@ -16,6 +16,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.OptionalLong;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -82,7 +83,12 @@ public final class CinderClient implements AutoCloseable {
             });
         });
         return sendWithRetries(
-                path + query, request, timer, ResponseParser::parsePushResult, ClientException::isRetryable);
+                path + query,
+                request,
+                timer,
+                push.body().contentLength() >= IdleNodeChooser.MIN_PUSH_BYTES,
+                ResponseParser::parsePushResult,
+                ClientException::isRetryable);
     }
 
     /// Returns `VISIBLE` for a committed label, and otherwise a state such as `PREPARE` or `UNKNOWN`.
@@ -139,13 +145,20 @@ public final class CinderClient implements AutoCloseable {
             HttpRequest.Builder request,
             Function<JsonNode, T> parseResult,
             Predicate<ClientException> shouldRetry) {
-        return sendWithRetries(path, request, new AttemptTimer(config.attemptTimeout()), parseResult, shouldRetry);
+        return sendWithRetries(
+                path,
+                request,
+                new AttemptTimer(config.attemptTimeout()),
+                /* seeksIdleNode= */ false,
+                parseResult,
+                shouldRetry);
     }
 
     private <T> T sendWithRetries(
             String path,
             HttpRequest.Builder request,
             AttemptTimer timer,
+            boolean seeksIdleNode,
             Function<JsonNode, T> parseResult,
             Predicate<ClientException> shouldRetry) {
         long startNanos = System.nanoTime();
@@ -154,7 +167,12 @@ public final class CinderClient implements AutoCloseable {
                     ;
                     backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
                 try {
-                    return parseResult.apply(ResponseParser.parseBody(sendAttempt(path, request, timer)));
+                    // A node that refuses pushes at once is always idle, so retries take the nodes in turn.
+                    URI nodeUrl = seeksIdleNode && backoffMillis == INITIAL_BACKOFF_MILLIS
+                            ? IdleNodeChooser.chooseNode(
+                                    nodes.selectNodes(IdleNodeChooser.CANDIDATE_COUNT), this::readRunningBytes)
+                            : nodes.selectNode();
+                    return parseResult.apply(ResponseParser.parseBody(sendAttempt(nodeUrl, path, request, timer)));
                 } catch (ClientException failure) {
                     Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
                     if (!shouldRetry.test(failure) || elapsed.compareTo(config.retryTimeout()) >= 0) {
@@ -170,9 +188,23 @@ public final class CinderClient implements AutoCloseable {
         }
     }
 
-    private HttpResponse<byte[]> sendAttempt(String path, HttpRequest.Builder request, AttemptTimer timer)
+    private CompletableFuture<OptionalLong> readRunningBytes(URI nodeUrl) {
+        HttpRequest request = createUntimedRequest()
+                .uri(nodeUrl.resolve(IdleNodeChooser.PATH))
+                .timeout(IdleNodeChooser.TIMEOUT)
+                .build();
+        return httpClient.sendAsync(request, BodyHandlers.ofByteArray()).thenApply(response -> {
+            try {
+                JsonNode size = ResponseParser.parseBody(response).path(IdleNodeChooser.SIZE_FIELD);
+                return size.isIntegralNumber() ? OptionalLong.of(size.asLong()) : OptionalLong.empty();
+            } catch (ClientException _) {
+                return OptionalLong.empty();
+            }
+        });
+    }
+
+    private HttpResponse<byte[]> sendAttempt(URI nodeUrl, String path, HttpRequest.Builder request, AttemptTimer timer)
             throws InterruptedException {
-        URI nodeUrl = nodes.selectNode();
         try {
             HttpResponse<byte[]> response =
                     receiveResponse(request.uri(nodeUrl.resolve(path)).build(), timer);

@@ -3,6 +3,7 @@ package io.cinder.client;
 import java.net.URI;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /// Selects nodes round-robin, skips those that failed recently, and gives slow ones their [NodeShares]. Thread-safe.
 final class NodeSelector {
@@ -28,6 +29,18 @@ final class NodeSelector {
             }
         }
         return advanceIndex(Math.max(1, fallbackStep));
+    }
+
+    /// Returns up to `count` distinct nodes. The next call starts with the second one, so all get their turns as first.
+    synchronized List<URI> selectNodes(int count) {
+        URI first = selectNode();
+        int firstIndex = index;
+        List<URI> selected = Stream.concat(Stream.of(first), Stream.generate(this::selectNode))
+                .limit(count)
+                .distinct()
+                .toList();
+        index = firstIndex;
+        return selected;
     }
 
     private URI advanceIndex(int stepCount) {

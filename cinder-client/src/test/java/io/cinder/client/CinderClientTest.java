@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +76,32 @@ class CinderClientTest {
             assertThat(client.pushBatch(PUSH).transactionId()).isEqualTo(7);
             assertThat(client.pushBatch(PUSH).transactionId()).isEqualTo(7);
         }
+    }
+
+    @Test
+    void sendsLargePushesToNodeThatReportsItIsIdle() throws IOException {
+        int pushCount = 20;
+        responses.addAll(Collections.nCopies(pushCount, SUCCESS));
+        server.createContext(
+                IdleNodeChooser.PATH, exchange -> sendResponse(exchange, new Response(200, "{'sizeBytes':0}")));
+        var stalledPushCount = new AtomicInteger();
+        HttpServer stalled =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    stalledPushCount.incrementAndGet();
+                    answerRequest(exchange);
+                });
+        stalled.createContext(IdleNodeChooser.PATH, _ -> {});
+        stalled.start();
+        try (var client = new CinderClient(config.withNodeUrls(List.of(
+                createUrl(stalled.getAddress().getPort()), config.nodeUrls().getFirst())))) {
+            for (int index = 0; index < pushCount; index++) {
+                client.pushBatch(Push.ofBytes("retail", "sales", "a", new byte[1 << 20]));
+            }
+        } finally {
+            stalled.stop(0);
+        }
+        // It gets half in turn, and one if the idle node's answer takes over a second.
+        assertThat(stalledPushCount.get()).isLessThan(pushCount / 2);
     }
 
     @Test
@@ -281,10 +308,15 @@ class CinderClientTest {
             requests.add(resource + " " + new String(exchange.getRequestBody().readAllBytes(), UTF_8));
             Response response = responses.remove();
             if (!response.equals(LOST)) {
-                exchange.sendResponseHeaders(response.status(), 0);
-                exchange.getResponseBody()
-                        .write(response.body().replace('\'', '"').getBytes(UTF_8));
+                sendResponse(exchange, response);
             }
+        }
+    }
+
+    private static void sendResponse(HttpExchange exchange, Response response) throws IOException {
+        try (exchange) {
+            exchange.sendResponseHeaders(response.status(), 0);
+            exchange.getResponseBody().write(response.body().replace('\'', '"').getBytes(UTF_8));
         }
     }
 

@@ -12,6 +12,7 @@ import io.cinder.server.push.DiscoveryRoutes;
 import io.cinder.server.push.DorisTransactionRoutes;
 import io.cinder.server.push.HttpPushes;
 import io.cinder.server.push.PushRoutes;
+import io.cinder.server.push.RunningPushRoutes;
 import io.cinder.server.push.SlowNodeHeader;
 import io.cinder.server.push.StarRocksTransactionRoutes;
 import io.cinder.server.push.TransactionGateway;
@@ -47,6 +48,7 @@ record NodeRoutes(ServerProcess process, String nodeName, NodeServices services,
         new DorisTransactionRoutes(transactions).registerRoutes(router);
         new StarRocksTransactionRoutes(transactions, httpPushes).registerRoutes(router);
         new DiscoveryRoutes(node.metadata()).registerRoutes(router);
+        RunningPushRoutes.registerRoutes(router, pushes);
         new DerivedLabelRoutes(loader).registerRoutes(router);
         new SqlRoutes(statements, process.createOnEventLoop(() -> new RequestTokens(node, nodeName)))
                 .registerRoutes(router);

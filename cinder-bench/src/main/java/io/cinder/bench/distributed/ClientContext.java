@@ -1,15 +1,24 @@
 package io.cinder.bench.distributed;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.cinder.bench.workload.SalesDatabase;
+import io.cinder.client.IdleNodeChooser;
 import io.cinder.client.NodeShares;
+import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
+import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// What the gateways, dashboards and producers of one client share. Thread-safe.
@@ -23,6 +32,7 @@ record ClientContext(
         RunEvent.Start start,
         Duration requestTimeout,
         @Nullable NodeShares shares,
+        boolean choosesIdleNodes,
         AtomicLong newestSnapshot,
         AtomicLong recentReceiptId) {
     static final String CONNECTION_FAILED = "CONNECTION_FAILED";
@@ -35,8 +45,9 @@ record ClientContext(
             RunLog log,
             RunEvent.Start start,
             Duration requestTimeout,
-            @Nullable NodeShares shares) {
-        this(database, log, start, requestTimeout, shares, new AtomicLong(), new AtomicLong());
+            @Nullable NodeShares shares,
+            boolean choosesIdleNodes) {
+        this(database, log, start, requestTimeout, shares, choosesIdleNodes, new AtomicLong(), new AtomicLong());
     }
 
     LocalDate getDay() {
@@ -62,6 +73,35 @@ record ClientContext(
             nodeIndex = ThreadLocalRandom.current().nextInt(database.getNodeCount());
         }
         return nodeIndex;
+    }
+
+    int choosePushNodeIndex(long sizeBytes) {
+        if (!choosesIdleNodes || sizeBytes < IdleNodeChooser.MIN_PUSH_BYTES) {
+            return drawNodeIndex();
+        }
+        List<Integer> candidates = Stream.generate(this::drawNodeIndex)
+                .limit(IdleNodeChooser.CANDIDATE_COUNT)
+                .distinct()
+                .toList();
+        try {
+            return IdleNodeChooser.chooseNode(
+                    candidates,
+                    index -> CompletableFuture.supplyAsync(() -> readRunningBytes(index), Thread::startVirtualThread));
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("Interrupted while choosing a node", interruption);
+        }
+    }
+
+    private OptionalLong readRunningBytes(int nodeIndex) {
+        RawResponse response = database.getNode(nodeIndex)
+                .sendRequest(RawRequest.ofGet(IdleNodeChooser.PATH), IdleNodeChooser.TIMEOUT);
+        checkState(response.status() != RawResponse.NO_STATUS, "nodeIndex=%s did not answer", nodeIndex);
+        return response.status() == HttpURLConnection.HTTP_OK
+                ? OptionalLong.of(response.parseJson()
+                        .required(IdleNodeChooser.SIZE_FIELD)
+                        .asLong())
+                : OptionalLong.empty();
     }
 
     private boolean isAvoided(URI nodeUrl) {

@@ -106,6 +106,11 @@ public final class DriveCommand extends BaseCommand {
     boolean ignoresSlowNodes;
 
     @Option(
+            names = "--choose-idle-nodes",
+            description = "Ask three nodes before each large push, and take the least busy, as the Java client does.")
+    boolean choosesIdleNodes;
+
+    @Option(
             names = "--file-url",
             paramLabel = "URL",
             description = "Where the nodes reach `bench serve-files`. Default: ${DEFAULT-VALUE}.")
@@ -150,7 +155,12 @@ public final class DriveCommand extends BaseCommand {
             try (var _ = new MetricsRecorder(config, coordinators, clients.index, clients.count, log)) {
                 runPhases(
                         new ClientContext(
-                                database, log, start, requestTimeout, ignoresSlowNodes ? null : new NodeShares()),
+                                database,
+                                log,
+                                start,
+                                requestTimeout,
+                                ignoresSlowNodes ? null : new NodeShares(),
+                                choosesIdleNodes),
                         shape);
             } catch (RuntimeException failure) {
                 log.appendEvent(new RunEvent.Failure("Client %d failed: %s".formatted(clients.index, failure)));

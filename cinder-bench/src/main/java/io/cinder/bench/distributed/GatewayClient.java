@@ -74,7 +74,9 @@ final class GatewayClient {
             List<String> errorCodes = new ArrayList<>();
             var lastByteNanos = new AtomicLong();
             while (true) {
-                int nodeIndex = context.drawNodeIndex();
+                int nodeIndex = errorCodes.isEmpty()
+                        ? context.choosePushNodeIndex(batch.getBody().remaining())
+                        : context.drawNodeIndex();
                 RawResponse response = push.sendStalledAttempt(
                         nodeIndex, 1, () -> lastByteNanos.set(System.nanoTime()), context.requestTimeout());
                 context.recordResponse(nodeIndex, response);

@@ -169,6 +169,10 @@ abstract sealed class Push permits OnePhasePush, SessionPush, TwoPhasePush {
         timeoutTimer.cancel();
     }
 
+    final OptionalLong getDeclaredBytes() {
+        return body.getDeclaredBytes();
+    }
+
     final LoadCounters getCounters() {
         return counters.getCounters(inputBytes);
     }

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,10 +39,16 @@ public final class PushService {
     private static final Logger LOG = LoggerFactory.getLogger(PushService.class);
     private static final int MAX_LOGGED_LENGTH = 2_000;
 
+    /// A larger push takes no more processors at a time, and its upload may have stalled.
+    private static final long MAX_COUNTED_BYTES = 32 << 20;
+
+    private static final long UNDECLARED_BYTES = 1 << 20;
+
     private final Loader loader;
     private final Scheduler scheduler;
     private final AttemptTracker attemptTracker;
     private final PushMetrics metrics;
+    private final AtomicLong runningBytes = new AtomicLong();
     private final UploadMeter uploads = new UploadMeter();
     private final LoadMemory.Account sessionBufferAccount;
 
@@ -133,6 +140,11 @@ public final class PushService {
         return loader.pipelines().getAdmissionDelay().plus(uploads.getDelay(scheduler.getNanoTime()));
     }
 
+    /// Returns about the size of the pushes that have no outcome yet.
+    public long getRunningBytes() {
+        return runningBytes.get();
+    }
+
     /// Counts the rows of a two-phase transaction that this node has committed.
     public void recordCommit(LoadCounters counters) {
         metrics.recordCommit(counters);
@@ -175,7 +187,10 @@ public final class PushService {
 
     private CompletableFuture<PushReport> runOnEventLoop(PushRequest request, Push push) {
         metrics.recordStart();
+        long sizeBytes = Math.min(push.getDeclaredBytes().orElse(UNDECLARED_BYTES), MAX_COUNTED_BYTES);
+        runningBytes.addAndGet(sizeBytes);
         return push.start().thenApply(report -> {
+            runningBytes.addAndGet(-sizeBytes);
             metrics.recordReport(report, push.pipeline.getWorkerTime());
             if (report.outcome() instanceof PushOutcome.Loaded) {
                 push.recordFinalSteps(metrics);
