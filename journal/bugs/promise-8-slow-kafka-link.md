@@ -16,3 +16,10 @@ partition whose connection changed is checked again. `OtherMsg` names a partitio
 `readsOnePartitionAndReportsAnotherWhoseConnectionsFail`.
 
 **Cost.** That of [CRASH-12](crash-12-kafka-wrong-protocol.md).
+
+## Second find
+
+The same script failed again before release 0.4.0, so no release has this. A task now closes its consumer after 10 s without records. The
+consumer knows its lag only from a whole response, so a task that was receiving one counted as idle, and began the fetch again every 10 s.
+A batch without records now reports a backlog while a response is arriving. The earlier test reads batches without a task, and so missed it.
+The new one is `KafkaNetworkFaultTest.reportsABacklogWhileAResponseArrives`.

@@ -151,6 +151,11 @@ final class ConsumerNetwork {
         return throttleEndNanos - startNanos > 0;
     }
 
+    /// Returns whether a part of some response has arrived, and its end has not.
+    boolean isReceiving() {
+        return connections.isReceiving();
+    }
+
     long getReceivedBytes() {
         return connections.getReceivedBytes();
     }

@@ -72,7 +72,8 @@ final class PartitionReader implements AutoCloseable {
                 discontinuity = exception;
             }
         }
-        if (!reachedLogEnd) {
+        // The consumer learns its lag only from a whole response, which can take minutes on a slow link.
+        if (!reachedLogEnd || (!batch.hasProgress() && consumer.getNetwork().isReceiving())) {
             batch.markBacklog();
         }
         batchCount++;

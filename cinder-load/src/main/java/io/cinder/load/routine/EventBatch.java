@@ -125,7 +125,7 @@ public final class EventBatch {
         hasBacklog = true;
     }
 
-    boolean hasBacklog() {
+    public boolean hasBacklog() {
         return hasBacklog;
     }
 

@@ -82,6 +82,18 @@ class KafkaNetworkFaultTest {
         readUntil(connectLog(firstBroker.getAddress(), Map.of()), EventBatch::hasProgress);
     }
 
+    /// A task that sees neither records nor a backlog becomes idle, and closes its consumer.
+    @Test
+    void reportsABacklogWhileAResponseArrives() throws Exception {
+        startBrokers(Map.of(0, List.of(2)));
+        sendValue(0, "1".repeat(110 * BrokerProxy.BLOCK_BYTES));
+        clientProxy.setBlockDelay(Duration.ofMillis(110));
+
+        readUntil(connectLog(firstBroker.getAddress(), Map.of()), batch -> batch.hasBacklog() || batch.hasProgress());
+
+        assertThat(position.getOffsets()).containsEntry(0, 0L);
+    }
+
     @Test
     void readsOnePartitionAndReportsAnotherWhoseConnectionsFail() throws Exception {
         startBrokers(Map.of(0, List.of(1), 1, List.of(2)));
