@@ -10,6 +10,8 @@ import io.cinder.tools.cluster.ClusterOptions;
 import io.cinder.tools.support.RawRequest;
 import io.cinder.tools.support.RawResponse;
 import io.cinder.tools.support.Waits;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -97,15 +99,18 @@ final class TieredDatabase {
                 .toList();
     }
 
-    /// Waits until the store has exactly the bytes that the table refers to.
+    /// Waits until the store has exactly the bytes that the table refers to, and no empty marker of a deleted file.
     void waitUntilCleaned(FaultyStore store) {
-        Waits.waitUntil(
-                "the store has no unused object",
-                TestCluster.TIMEOUT,
-                () -> store.listObjects(name).stream()
-                                .mapToLong(path -> path.toFile().length())
-                                .sum()
-                        == listTablets().stream().mapToLong(Tablet::remoteBytes).sum());
+        Waits.waitUntil("the store has no unused object", TestCluster.TIMEOUT, () -> {
+            List<Path> objects = store.listObjects(name);
+            long sizeBytes =
+                    objects.stream().mapToLong(path -> path.toFile().length()).sum();
+            return sizeBytes
+                            == listTablets().stream()
+                                    .mapToLong(Tablet::remoteBytes)
+                                    .sum()
+                    && objects.stream().allMatch(path -> Files.exists(path.resolveSibling("0")));
+        });
     }
 
     void compareTables() {
