@@ -80,6 +80,28 @@ A client's "last byte" is the return of its last write, when up to 4 MB are stil
 On 16 machines at cb0c847b, that was about 42 / 400 ms where the clients saw 75 / 508. The means were 35 ms until the last chunk was encoded, 22 for its replicas and 9 for the commit.
 No backlog formed in that run.
 
+## Pushes that meet on a node
+
+On 16 machines that ran only pushes and were a third busy, p99 was still 463 ms. Its pushes came in groups: four to eight large ones had reached one node within a second. Clients choose at random, and
+150 MB take two cores, with their tunnel, for most of that second.
+
+| From the client's last write, ms | 240 machines | 16 machines, all loads |
+|---|---|---|
+| All pushes | 143 / 1,148 | 75 / 505 |
+| The node had no push at the arrival | 111 / 695 | 64 / 339 |
+| It had 32 to 64 MB | 215 / 1,262 | 116 / 652 |
+| It had more | 390 / 1,976 | 202 / 758 |
+
+Slow nodes have more pushes in progress, so this overstates what a choice can gain. The first column omits the five starved clients.
+
+| Option | Outcome |
+|---|---|
+| The client asks three nodes for their bytes in progress, and takes the first idle or the least busy | Kept (97f9feed2), in the Java client and behind the driver's `--choose-idle-nodes`. Retries do not ask, because a node that refuses at once is always idle. |
+| A busy node declines before `100 Continue` | Rejected: it asks one node at a time, and the connection would close. |
+| The header of slow nodes | Too late: a meeting ends before the next heartbeat. |
+| A busy node forwards the body | Rejected: sending the bytes again costs it about as much as parsing them. |
+| Reading less ahead | Rejected: that only moves the wait to before the last byte. |
+
 ## Two costs that remain
 
 Profiles on six shared cores found no single cause for either, so neither was changed.
