@@ -72,7 +72,7 @@ A suspected node now gets a probe every 500 ms, and every 50 ms only while reque
 - **After the leader's failure, commits took 110 ms, but pushes finished in waves 2 to 4 s apart.** Kafka loads, which had no views, did not. Snapshots took that long on the new leader, whose code was
   cold and whose host lost 1.3 of 4 vCPUs. A changed layout made each push wait for two: the table's, and after its last byte, the views'. It now reads both at its begin. That gain is not measured by itself.
 - **The main event loop has no large item.** On 16 machines, system calls for sockets took a quarter of it, and no function of ours over 8% with its callees. Publishes took 2% and probes 1%.
-  A node sent about 230 messages a second, but its machine 20,000 TCP segments of 1,100 bytes. So the tunnel's cost follows the bytes, and fewer heartbeats or polls would save
+  A node there sent about 230 messages a second, but its machine 20,000 TCP segments of 1,100 bytes. So the tunnel's cost follows the bytes, and fewer heartbeats or polls would save
   little. Of those bytes, segments were 65%, view deltas 22% and copies of merges 12%.
 
 A client's "last byte" is the return of its last write, when up to 4 MB are still in its socket. At the 85 MB/s of one connection there, that is 30 to 45 ms of every push.
@@ -101,6 +101,31 @@ Slow nodes have more pushes in progress, so this overstates what a choice can ga
 | The header of slow nodes | Too late: a meeting ends before the next heartbeat. |
 | A busy node forwards the body | Rejected: sending the bytes again costs it about as much as parsing them. |
 | Reading less ahead | Rejected: that only moves the wait to before the last byte. |
+
+## On 120 machines
+
+The next run had half the nodes and half the load, 32 client machines, and all changes above except the choice of an idle node. It also had
+new thread pools, pacing of merges and view reads, and other hosts. So no row is the gain of one change.
+
+| p50 / p99, ms | 240 machines, before | 120 machines |
+|---|---|---|
+| Pushes from the client's last write, without faults | 146 / 1,419 | 113 / 768 |
+| The same when the leader is killed | 529 / 6,854 | 125 / 952 |
+| p99 with uploads and retries: without faults; in the worst fault phase | 7,658; 115,562 | 1,673; 1,842 |
+| Pushes that wait for admission after the leader's failure | About 100 | 1 |
+| Kafka: without faults; when the leader is killed | 304 / 27,604; 922 / 14,328 | 258 / 1,213; 257 / 942 |
+| Receipt lookups; a store's minute | 814 / 2,051; 1,207 / 2,480 | 262 / 730; 279 / 769 |
+| Shadow scans per 100 first requests; hedges | 13; 8 | 2; 10 |
+| The begin of a Kafka batch, mean | 29 | 14 |
+
+From the server's receipt of the last byte, half of the pushes took 64 ms, and 1.3% over 512. What stands in the way of 40 / 250:
+
+- **Encoding** took 44 ms on average, and over 256 for 2.6% of the pushes. Replicas took 32 and the commit 30.
+- **The leader's host** lost 1.9 of its four vCPUs for a minute, and commits took 70 ms instead of 13. The next leader needed 10 to 12. Unlike in [an earlier run](slow-nodes.md#the-median), moving the
+  leadership would have paid. That is not built: it needs a measure that a follower's light load cannot flatter.
+- **View deltas** are over half of all messages, 85 for each push, and their number grows with the nodes.
+
+A rack's restart gave Kafka a p99 of 2.2 s, probably because the leader moves a stopped node's partitions only after 2 s of silence.
 
 ## Two costs that remain
 
