@@ -9,6 +9,7 @@ import io.cinder.core.id.NodeId;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.HedgedAttempts;
 import io.cinder.core.runtime.Scheduler;
+import io.cinder.protocol.node.PeerHealth;
 import io.cinder.protocol.node.SlowNodePolicy;
 import io.cinder.query.memory.QueryMemoryPool;
 import io.cinder.query.plan.PlanNode;
@@ -111,13 +112,24 @@ final class ReplicaSelector {
         isReducer = layout.isReducer();
         unacceptedTabletCount = tablets.size();
         unreadTabletCount = tablets.size();
-        if (startsSplit) {
+        if (Iterables.any(plannedTargets, this::isViewWithoutLiveReplica)) {
+            collector.failScan(new CinderException(
+                    ErrorCode.UNREACHABLE,
+                    "All replicas that can answer for a tablet of the materialized view are down"));
+        } else if (startsSplit) {
             splitScan();
         } else if (hasUnacceptedTablets() && mayStream()) {
             router.getStartGate().enterScan(this, owner.getQueryId(), this::sendFirstAttempts);
         } else {
             sendFirstAttempts();
         }
+    }
+
+    /// A paused node fails no request. Each query of its tablet would keep a permit until its timeout.
+    private boolean isViewWithoutLiveReplica(ScanTarget target) {
+        return target.viewSnapshot() != null
+                && Iterables.all(
+                        target.nodeIds(), nodeId -> router.getPeerHealth().getStatus(nodeId) == PeerHealth.Status.DOWN);
     }
 
     /// Returns whether the fragment has no step that reduces its rows, and is not known to be quick.

@@ -1,11 +1,17 @@
 package io.cinder.simulation.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import io.cinder.core.codec.TypeId;
+import io.cinder.core.error.CinderException;
+import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.Label;
+import io.cinder.core.id.NodeId;
+import io.cinder.core.id.TableId;
+import io.cinder.core.id.TabletId;
 import io.cinder.core.runtime.Futures;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.format.InputDialect;
@@ -18,8 +24,11 @@ import io.cinder.protocol.ddl.CreateTable;
 import io.cinder.protocol.metadata.ReadSnapshot;
 import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.metadata.TableDescriptor;
+import io.cinder.protocol.metadata.ViewSnapshot;
 import io.cinder.protocol.view.ReadViewCommits;
 import io.cinder.protocol.view.SendViewDeltas;
+import io.cinder.query.plan.PlanNode;
+import io.cinder.query.plan.ScanTarget;
 import io.cinder.server.NodeServices;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedNode;
@@ -30,7 +39,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +47,7 @@ import org.junit.jupiter.api.Test;
 /// Each read compares the view with its table.
 class ViewRecoveryTest {
     private static final int BUCKET_COUNT = 8;
+    private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(30);
 
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster = SimulatedCluster.withNodes(simulation, 24, 12);
@@ -52,7 +61,7 @@ class ViewRecoveryTest {
         simulation.await(cluster.callLeader(new CreateDatabase(cluster.createRequestId(), "retail", false)));
         simulation.await(cluster.callLeader(new CreateTable(
                 cluster.createRequestId(), "retail", new TableDefinition("sales", schema, 3, Map.of()), false)));
-        TableDescriptor table = Objects.requireNonNull(simulation
+        TableDescriptor table = requireNonNull(simulation
                         .await(cluster.callLeader(new ReadSnapshot(0, 0, List.of())))
                         .catalog())
                 .getTable("retail", "sales");
@@ -88,6 +97,36 @@ class ViewRecoveryTest {
             pushBatches(10);
             assertThat(views.findIncompleteView()).isEmpty();
         }
+    }
+
+    @Test
+    void scanFailsAtOnceIfItsReplicasHaveBeenPausedForLong() {
+        NodeServices node = cluster.getNodes().getFirst().findServices().orElseThrow();
+        List<SimulatedNode> paused = cluster.getNodes().subList(1, 3);
+        List<NodeId> pausedIds = paused.stream()
+                .map(other -> other.findServices()
+                        .orElseThrow()
+                        .context()
+                        .incarnation()
+                        .nodeId())
+                .toList();
+        paused.forEach(other -> other.getProcess().pause());
+        simulation.runFor(Duration.ofSeconds(15));
+        simulation.await(node.context().metadata().takeSnapshot(List.of(), SCAN_TIMEOUT));
+        ScanTarget target = new ScanTarget(new TableId(1), new TabletId(1), 0, pausedIds, false)
+                .withViewSnapshot(new ViewSnapshot(0, 0, 1));
+
+        CompletableFuture<?> scan = node.engine()
+                .getBackgroundScanner()
+                .runScan(
+                        new PlanNode.TabletScan(Payload.COLUMNS, List.of(), List.of(), 0),
+                        List.of(target),
+                        SCAN_TIMEOUT,
+                        _ -> CompletableFuture.completedFuture(true));
+        simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(scan).isCompletedExceptionally();
+        assertThat(CinderException.from(scan.exceptionNow()).getCode()).isEqualTo(ErrorCode.UNREACHABLE);
     }
 
     private void dropMessages(Class<?>... types) {
