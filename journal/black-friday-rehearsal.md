@@ -69,7 +69,7 @@ tenants, and the worst 56%. Disks kept the median host waiting for under 1% of t
 ### Why it got worse
 
 1. **At 250 s, the first day's deferred merges began on all nodes at once,** at 66 million rows a second, 5 s before the leader was killed. The run cannot separate the two. Merges have the priority of
-   scans, and unlike file loads are not paced.
+   scans, and unlike file loads are not paced. A [later analysis](cpu-sharing.md) found that they used too little CPU time to be the cause.
 2. **Views did not recover from the cut rack.** About 120 buffers were discarded for a missing delta. Committed flushes fell from 20 a second to none, and 200 to 900 queries a second were refused from then on.
 3. **Full scans starved.** One took 7 s at the median before the file load, and beside it most reached their timeout of 120 s. So the first two days were never dropped, and the disks filled.
 4. **A new day then went to eight nodes.** Placement avoided every node with less than 5% of its file system free, and only eight had more. Pushes fell to 0.4 GB/s, and had not recovered 190 s later. Any cluster that fills evenly

@@ -45,6 +45,21 @@ machine ran other work, and each row is one run of 20 s, so differences below a 
 
 On saturated nodes, a pass over 27,637,524 rows took 70 s, and its merges outlasted the longest claim of 20 s. The three replicas together merged exactly that many rows.
 
+### Real machines
+
+120 nodes ran half of the load at 7a3e581eb, so each had the rehearsal's load, except for half as many lookups. That commit also has the changes of routing and views, so **these gains are not those
+of this entry alone.** Cells are p50 / p99 in ms.
+
+| | The rehearsal: alone | With the file load | 120 nodes: alone | With the file load |
+|---|---|---|---|---|
+| Pushes, from the last byte | 146 / 1,419 | 182 / 1,639 | 113 / 768 | 179 / 932 |
+| Top products | 91 / 900 | 140 / 3,177 | 55 / 553 | 148 / 638 |
+| Receipts | 814 / 2,051, without the scan | | 262 / 730 | 361 / 1,012 |
+| A store's minute | 1,207 / 2,480, without the scan | | 278 / 783 | 379 / 973 |
+| A full scan | 7,000 | Most over 120,000 | 1,543 / 2,595 | 2,044 / 5,340 |
+
+The leader's host lost up to 41% to other tenants beside the file load, which explains part of those medians. The file load had read 98.5% of its 1.5 TB after 338 s, on 0.12 cores per node.
+
 ## What did not help
 
 | Trial | Result |
@@ -53,8 +68,9 @@ On saturated nodes, a pass over 27,637,524 rows took 70 s, and its merges outlas
 | Scheduler slices of 0.1 ms for event loops, HTTP, the log and carriers | Push p50 67 ms against 57; top products 26 against 19 |
 | The same, with all threads of queries at nice 0 | 61; 16 |
 | The same, with views, copies and merges at lower priorities | 66; 16 |
+| Promoting survivors after one collection instead of two | Pauses of 2.5 and 2.6 s in 40 s on the two nodes with view buffers, against 2.3 and 2.8, on an overloaded machine |
 
-The last three alternated every 1.5 s within one run of 100 s. Similar changes on 16 machines gained nothing either.
+The three trials of slices alternated every 1.5 s within one run of 100 s. Similar changes on 16 machines gained nothing either.
 
 Low priorities do not delay safepoints: reaching one took at most 3 ms beside a file load and a full scan. The pauses themselves took 3 to 6% of the time, and up to 65 ms.
 
@@ -70,3 +86,21 @@ The wait grows with the size, so large pushes end with chunks that are not parse
 pack it, and 31% for the deltas. Its thread waits once or twice as long for a processor, most of all during an upload, when the tunnel is busiest. **So the median of 12 ms is out of reach on
 these machines without a cheaper row path.** Cutting the last chunk of small pushes in two would save about 10 ms for a quarter of the pushes. It was not built, because it adds segments, deltas
 and messages on nodes whose tail comes from a lack of CPU time.
+
+On the 120 nodes, the tail of writing came from large pushes that met on one node. Of the slowest 1%, 86% had over 16 MB, and 94% overlapped with 16 MB of others. The shares among all pushes were 29% and 39%.
+
+| Writing, p50 / p90 / p99 in ms | |
+|---|---|
+| Nodes whose tunnel had further processors | 35 / 104 / 265 |
+| Nodes whose tunnel shared their two | 55 / 246 / 632 |
+| Their pushes that overlapped with less than 16 MB | 38 / 129 / 318 |
+| Their other pushes | 112 / 377 / 772 |
+
+The optimizing compiler is not a lasting cost. It took 0.09 cores per node after one minute and 0.035 after five, at the lowest priority.
+
+## What remains
+
+- A scan that skips members of a pack drops their entries from the chunk cache, as if they had been merged. So a lookup evicts what wider scans of that tablet have cached. This was read in the code, and not measured.
+- A node counts a query that it has not received before as short for 200 ms per scan. On 120 nodes, full scans therefore began on the threads of lookups.
+- A node that restarts under load reaches the timeout of its warm-up, and its optimizing compiler then keeps the normal priority. That happened to all 20 nodes of the rehearsal's restarted rack.
+- A merge costs as much CPU time as before.
