@@ -15,6 +15,9 @@ final class PeerProber {
     /// A paused or powerless peer delays a restart by this much.
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
+    /// For a probe that is not repeated, of a process that may just have started.
+    private static final Duration SINGLE_PROBE_TIMEOUT = Duration.ofSeconds(4);
+
     private final MemberContext context;
     private final Set<Address> addresses;
 
@@ -48,7 +51,7 @@ final class PeerProber {
 
     /// Returns the status of the process at `address`, and announces nothing to it.
     CompletableFuture<MemberStatus> fetchStatus(Address address) {
-        return context.rpc().call(address, new MemberStatus.Probe(null, Map.of()), PROBE_TIMEOUT);
+        return context.rpc().call(address, new MemberStatus.Probe(null, Map.of()), SINGLE_PROBE_TIMEOUT);
     }
 
     private void addMembers(MemberStatus status) {
