@@ -121,7 +121,7 @@ final class TableFormatCheck {
     }
 
     private static String getParent(String uri) {
-        return uri.substring(0, uri.lastIndexOf('/'));
+        return uri.substring(0, Math.max(0, uri.lastIndexOf('/')));
     }
 
     private static int countSlashes(String uri) {
