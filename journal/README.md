@@ -70,6 +70,7 @@ current ones. It has four kinds of entries:
 - [Node metadata: one checkpoint and one install operation](storage-metadata.md)
 - [Writing large loads once, and the merges of a whole day](write-once.md)
 - [Tiering](tiering.md)
+- [Standby databases](standby.md)
 
 ### Materialized views and key tables
 

@@ -186,12 +186,13 @@ record RoundCommitter(StandbyContext context, FollowedTables tables, TablePrepar
         endedTables.forEach(context.catalog()::endHistory);
     }
 
-    /// Also drops the tables that the database had before it became a standby.
+    /// Only the tables that the database had before it became a standby enter the recycle bin. A followed one lacks the
+    /// changes between the last round and its drop.
     private void removeObsoleteTables(
             DatabaseId databaseId, ReadChanges.Changes changes, Map<TableId, FollowedTables.Table> changed) {
         Set<TableId> sourceIds = Set.copyOf(Lists.transform(changes.tables(), ReadChanges.TableSummary::id));
         Set<TableId> keptIds = new HashSet<>();
-        Set<TableId> replacedIds = new HashSet<>();
+        Set<TableId> followedIds = new HashSet<>();
         for (FollowedTables.Table table : tables.listTables(databaseId)) {
             FollowedTables.Table current = changed.get(table.sourceId());
             if (current != null
@@ -202,9 +203,7 @@ record RoundCommitter(StandbyContext context, FollowedTables tables, TablePrepar
                 tables.discardHiddenTable(table);
             } else {
                 tables.removeRecord(table);
-                if (current != null) {
-                    replacedIds.add(table.id());
-                }
+                followedIds.add(table.id());
             }
         }
         context.catalog()
@@ -213,7 +212,7 @@ record RoundCommitter(StandbyContext context, FollowedTables tables, TablePrepar
                         table.getDescriptor().databaseId().equals(databaseId) && !keptIds.contains(table.getId()))
                 .toList()
                 .forEach(table -> context.recycleBin()
-                        .dropTable(table, DropCause.DROP_TABLE, replacedIds.contains(table.getId())));
+                        .dropTable(table, DropCause.DROP_TABLE, followedIds.contains(table.getId())));
     }
 
     private void renameTables(ReadChanges.Changes changes, Map<TableId, FollowedTables.Table> changed) {
@@ -233,13 +232,15 @@ record RoundCommitter(StandbyContext context, FollowedTables tables, TablePrepar
     /// Replaces and drops partitions, and adds reverts and deletes.
     private void applyRemovals(FollowedTables.Table followed, ReadChanges.TableChange change) {
         TableState table = context.catalog().getTable(followed.id());
-        tables.listStagedPartitions(followed).forEach(context.recycleBin()::overwritePartition);
+        for (PartitionState staged : tables.listStagedPartitions(followed)) {
+            table.findPartition(staged.getKey()).ifPresent(this::dropPartition);
+            context.recycleBin().overwritePartition(staged);
+        }
         if (change.partitionKeys() != null) {
             Set<Long> keys = Set.copyOf(change.partitionKeys());
             table.copyPartitions().stream()
                     .filter(partition -> !keys.contains(partition.getKey()))
-                    .forEach(partition -> context.recycleBin()
-                            .dropPartition(partition, DropCause.DROP_PARTITION, followed.isHidden()));
+                    .forEach(this::dropPartition);
         }
         for (ReadChanges.Removal source : change.removals()) {
             var removal = new RowRemoval(
@@ -263,6 +264,15 @@ record RoundCommitter(StandbyContext context, FollowedTables tables, TablePrepar
                     change.isPurged()
                             ? visible.withPurgeDueIndex(context.store().getLogIndex())
                             : visible);
+        }
+    }
+
+    /// Bypasses the recycle bin, like the drop of a followed table.
+    private void dropPartition(PartitionState partition) {
+        if (partition.hasCommits()) {
+            context.recycleBin().dropPartition(partition, DropCause.DROP_PARTITION, /* force= */ true);
+        } else {
+            context.tablets().dropUnusedPartition(partition);
         }
     }
 

@@ -2,6 +2,7 @@ package io.cinder.load.standby;
 
 import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
+import io.cinder.protocol.metadata.RemoteRange;
 import io.cinder.protocol.standby.LocateRows;
 import io.cinder.storage.replica.ErasedSnapshotException;
 import io.cinder.storage.replica.SnapshotScope;
@@ -34,17 +35,25 @@ final class SourceRowReader {
     /// A stored segment may have this many rows for each one that the standby needs.
     private static final int MAX_SENT_ROWS_PER_ROW = 4;
 
+    private static final int PROMPT_PAGE_COUNT = 4;
+
     private final FetchRows request;
     private final TabletSnapshot snapshot;
-    private final Runnable onEncode;
+
     private @Nullable Deque<SegmentSelection> remaining;
     private @Nullable SegmentEraser eraser;
 
-    /// @param onEncode runs after each encoded segment, and may block
-    SourceRowReader(FetchRows request, TabletSnapshot snapshot, Runnable onEncode) {
+    SourceRowReader(FetchRows request, TabletSnapshot snapshot) {
         this.request = request;
         this.snapshot = snapshot;
-        this.onEncode = onEncode;
+    }
+
+    /// The few pages of an ordinary round must not wait behind large merges. A long copy yields to loads, and a read of
+    /// an object store may hang.
+    boolean isBulkPage(int pageIndex) {
+        LocateRows.Rows rows = request.rows();
+        return pageIndex >= PROMPT_PAGE_COUNT
+                || rows.versionRanges()[0] <= RemoteRange.getLastVersion(rows.remoteRanges());
     }
 
     boolean hasMorePages() {
@@ -134,7 +143,7 @@ final class SourceRowReader {
                 index -> DeleteVector.EMPTY.addRows(selection.readHiddenRows(index)),
                 id -> id,
                 TARGET_PAGE_BYTES);
-        onEncode.run();
+
         return exported.map(bytes -> new FetchRows.Part(bytes, null, versionRanges));
     }
 }

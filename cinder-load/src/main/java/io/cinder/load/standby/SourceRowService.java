@@ -6,6 +6,7 @@ import io.cinder.core.runtime.Cancellable;
 import io.cinder.core.runtime.Environment;
 import io.cinder.core.runtime.Scheduler;
 import io.cinder.core.runtime.WorkClass;
+import io.cinder.core.runtime.Workers;
 import io.cinder.protocol.membership.ClusterIdentity;
 import io.cinder.protocol.node.NodeContext;
 import io.cinder.protocol.standby.LocateRows;
@@ -16,6 +17,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -105,18 +107,22 @@ final class SourceRowService {
                                 environment.random().nextLong(),
                                 environment.random().nextLong()),
                         snapshot,
-                        new SourceRowReader(request, snapshot, environment.workers()::paceBulkTask),
+                        new SourceRowReader(request, snapshot),
                         0));
     }
 
     private CompletableFuture<FetchRows.Page> readPage(
             UUID readerId, TabletSnapshot snapshot, SourceRowReader reader, int pageIndex) {
         Scheduler scheduler = node.environment().scheduler();
-        CompletableFuture<FetchRows.Page> page = node.environment()
-                .workers()
-                .submit(
-                        WorkClass.BULK,
-                        () -> new FetchRows.Page(reader.readPage(), reader.hasMorePages() ? readerId : null));
+        Workers workers = node.environment().workers();
+        boolean isBulk = reader.isBulkPage(pageIndex);
+        CompletableFuture<FetchRows.Page> page = workers.submit(isBulk ? WorkClass.BULK : WorkClass.COPY, () -> {
+            List<FetchRows.Part> parts = reader.readPage();
+            if (isBulk) {
+                workers.paceBulkTask();
+            }
+            return new FetchRows.Page(parts, reader.hasMorePages() ? readerId : null);
+        });
         readers.put(readerId, new OpenReader(snapshot, reader, pageIndex, page, () -> {}));
         Runnable close = () -> {
             readers.remove(readerId);

@@ -98,7 +98,7 @@ final class TabletCopy {
         return fetchPage(rows)
                 .thenCompose(page -> node.environment()
                         .workers()
-                        .submit(WorkClass.BULK, () -> convertParts(page.parts(), versionMapper))
+                        .submit(WorkClass.LOAD, () -> convertParts(page.parts(), versionMapper))
                         .thenCompose(segments -> {
                             segments.forEach(segment -> rowCount += segment.rowCount());
                             return segments.isEmpty()

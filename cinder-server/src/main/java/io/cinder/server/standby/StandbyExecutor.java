@@ -22,6 +22,7 @@ import io.cinder.sql.statement.RowFilter;
 import io.cinder.sql.statement.StandbyStatement;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 
 /// Runs [StandbyStatement]s. All but `SHOW STANDBY` need a cluster administrator, because they act on two clusters.
@@ -101,12 +102,16 @@ public record StandbyExecutor(NodeContext node) implements StatementExecutor<Sta
         String name = statement.databaseName();
         String userName = context.getAccount().name();
         Promotion promotion = createPromotion(name, context);
+        Optional<ListStandbys.Status> status =
+                context.callCoordinator(new ListStandbys()).findStatus(name);
+        status.map(ListStandbys.Status::unpurgedTableNames)
+                .filter(names -> !names.isEmpty())
+                .ifPresent(names -> context.addWarning(
+                        "The source has purged %s, but this cluster has not; run ADMIN PURGE TABLE".formatted(names)));
         if (statement.force()) {
             context.callCoordinator(new StandbyCommand.PromoteStandby(UUID.randomUUID(), name, userName, null));
         } else {
-            Standby standby = context.callCoordinator(new ListStandbys())
-                    .findStatus(name)
-                    .map(ListStandbys.Status::standby)
+            Standby standby = status.map(ListStandbys.Status::standby)
                     .filter(found -> found.phase() != Standby.Phase.STOPPING)
                     .orElseThrow(() -> new CinderException(
                             ErrorCode.INVALID_ARGUMENT, "Database '%s' is no standby".formatted(name)));

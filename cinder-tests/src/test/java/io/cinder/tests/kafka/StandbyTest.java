@@ -75,6 +75,7 @@ class StandbyTest {
         checkSameTables("TRUNCATE TABLE sales", "INSERT INTO sales VALUES (8, '2026-01-01', 8, 'last')");
 
         promote();
+        checkRefusal(standby, "RECOVER PARTITION p20260102 FROM sales", "recycle bin");
         assertThat(pushBatch(standby, "sales", 2))
                 .extracting(PushResult::duplicate, PushResult::dataRemoved)
                 .containsExactly(true, true);
@@ -93,7 +94,9 @@ class StandbyTest {
         assertThat(StandbyPair.showStandby(standby, database)).containsEntry("OmittedViews", "by_store");
         checkSameTables("ALTER TABLE sales SWAP WITH copied", "ALTER TABLE copied RENAME archive", "DROP VIEW totals");
         checkSameTables("DROP TABLE archive", "CREATE VIEW archive AS SELECT id FROM sales");
-        checkSameTables("DROP VIEW archive", "RECOVER TABLE archive");
+        checkSameTables("TRUNCATE TABLE sales", "DROP VIEW archive", "RECOVER TABLE archive");
+        assertThat(standby.queryRows(database, "SHOW CATALOG RECYCLE BIN"))
+                .noneMatch(row -> row.contains("|" + database + "|"));
         assertThat(standby.getClient().getLabelState(database, "batch-1")).isEqualTo("VISIBLE");
     }
 
