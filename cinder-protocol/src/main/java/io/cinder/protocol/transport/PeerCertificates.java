@@ -63,6 +63,15 @@ public final class PeerCertificates implements X509TrustManager {
         }
     }
 
+    public boolean isTrusted(X509Certificate[] chain) {
+        try {
+            checkServerTrusted(chain, AUTHENTICATION_TYPE);
+            return true;
+        } catch (CertificateException _) {
+            return false;
+        }
+    }
+
     /// The certificate of a process need not allow client authentication.
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authenticationType) throws CertificateException {

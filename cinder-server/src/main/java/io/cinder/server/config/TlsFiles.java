@@ -53,13 +53,15 @@ public final class TlsFiles implements TransportConfig.Tls {
     private static final Duration MAX_WARNING_PERIOD = Duration.ofDays(14);
 
     /// @param firstExpiring of the certificates in the chain
+    /// @param isSelfTrusted whether the authority file trusts the chain
     private record Contexts(
             SSLSocketFactory socketFactory,
             SslContext server,
             SslContext acceptor,
             SslContext client,
             X509Certificate certificate,
-            X509Certificate firstExpiring) {
+            X509Certificate firstExpiring,
+            boolean isSelfTrusted) {
         Instant getExpiryTime() {
             return firstExpiring.getNotAfter().toInstant();
         }
@@ -160,6 +162,7 @@ public final class TlsFiles implements TransportConfig.Tls {
         try {
             Contexts loaded = loadContexts();
             checkValidity(loaded.certificate());
+            checkAuthority(loaded);
             contexts = loaded;
             LOG.info(
                     "Reloaded tls-certificate-file={}, which expires at {}", certificateFile, contexts.getExpiryTime());
@@ -180,6 +183,15 @@ public final class TlsFiles implements TransportConfig.Tls {
         }
         if (now.isAfter(endTime)) {
             throw new IOException("tls-certificate-file=%s expired at %s".formatted(certificateFile, endTime));
+        }
+    }
+
+    /// Peers normally share the authority file, and would then refuse the certificate. They may have another, so a
+    /// process whose file did not trust its previous certificate takes any.
+    private void checkAuthority(Contexts loaded) throws IOException {
+        if (contexts.isSelfTrusted() && !loaded.isSelfTrusted()) {
+            throw new IOException(
+                    "tls-ca-file=%s does not trust tls-certificate-file=%s".formatted(authorityFile, certificateFile));
         }
     }
 
@@ -226,12 +238,13 @@ public final class TlsFiles implements TransportConfig.Tls {
         var socketContext = (JdkSslContext) SslContextBuilder.forServer(key, chain)
                 .sslProvider(SslProvider.JDK)
                 .build();
+        PeerCertificates authorities = PeerCertificates.loadAuthorities(authorityFile);
         return new Contexts(
                 socketContext.context().getSocketFactory(),
                 SslContextBuilder.forServer(key, chain).sslProvider(provider).build(),
                 SslContextBuilder.forServer(key, chain)
                         .sslProvider(SslProvider.JDK)
-                        .trustManager(PeerCertificates.loadAuthorities(authorityFile))
+                        .trustManager(authorities)
                         .clientAuth(ClientAuth.OPTIONAL)
                         .build(),
                 SslContextBuilder.forClient()
@@ -241,7 +254,8 @@ public final class TlsFiles implements TransportConfig.Tls {
                         .endpointIdentificationAlgorithm("HTTPS")
                         .build(),
                 chain[0],
-                Collections.min(Arrays.asList(chain), Comparator.comparing(X509Certificate::getNotAfter)));
+                Collections.min(Arrays.asList(chain), Comparator.comparing(X509Certificate::getNotAfter)),
+                authorities.isTrusted(chain));
     }
 
     /// BoringSSL is Netty's default where its library loads. Through Netty, it supports only the common kinds of key.

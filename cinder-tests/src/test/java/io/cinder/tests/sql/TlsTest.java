@@ -138,6 +138,8 @@ class TlsTest {
             waitForLog(node, "expired at");
             replaceFiles(certificate, createCertificate(1));
             waitForLog(node, "is not valid before");
+            replaceFiles(certificate, createCertificate(-7));
+            waitForLog(node, "does not trust");
             try (var client = new CinderClient(cluster.getClientConfig())) {
                 client.executeQuery(null, "CREATE DATABASE before_renewal");
             }
