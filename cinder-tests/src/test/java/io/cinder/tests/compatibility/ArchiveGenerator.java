@@ -41,14 +41,22 @@ class ArchiveGenerator {
     void generateLevel4Archive(@TempDir Path temporaryDirectory) throws Exception {
         ClusterArchive archive = createArchive(ClusterArchive.LEVEL_4_DIRECTORY);
         try (TestCluster cluster =
-                ClusterArchive.createLevel4Cluster(temporaryDirectory, ClusterArchive.GENERATOR_HOST)) {
+                        ClusterArchive.createLevel4Cluster(temporaryDirectory, ClusterArchive.GENERATOR_HOST);
+                TestCluster source =
+                        ClusterArchive.createCluster(temporaryDirectory, ClusterArchive.GENERATOR_HOST, options -> {
+                            options.coordinatorCount = 1;
+                            options.nodeCount = 1;
+                        })) {
             Path storeDirectory = ClusterArchive.getStoreDirectory(cluster.getLocalCluster());
             Files.createDirectories(storeDirectory.resolve(Level4Database.BUCKET));
             try (S3Server store = S3Server.start(storeDirectory)) {
                 startCluster(cluster);
+                startCluster(source);
+                new StandbyDatabase(cluster, CHECKPOINTED_DATABASE).writeContents(source);
                 new Level4Database(cluster, CHECKPOINTED_DATABASE).writeContents(store);
                 ClusterArchive.takeSnapshots(
                         cluster, cluster.getLocalCluster().getCoordinators().getLast());
+                new StandbyDatabase(cluster, LOGGED_DATABASE).writeContents(source);
                 new Level4Database(cluster, LOGGED_DATABASE).writeContents(store);
                 cluster.getLocalCluster().killAll();
             }

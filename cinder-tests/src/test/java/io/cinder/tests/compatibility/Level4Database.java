@@ -62,6 +62,7 @@ record Level4Database(TestCluster cluster, String name) {
 
     void writeContents(S3Server store) throws IOException {
         cluster.getClient().executeStatement(null, "CREATE DATABASE " + name);
+        executeStatement("ENABLE STANDBY FOR " + name);
         writeKeyTables();
         writeColumnTypes();
         writeTransactions();
