@@ -6,6 +6,7 @@ import io.cinder.core.error.CinderException;
 import io.cinder.core.error.ErrorCode;
 import io.cinder.core.id.DatabaseId;
 import io.cinder.core.id.TableId;
+import io.cinder.protocol.backup.SubmitBackup;
 import io.cinder.protocol.coordinator.Command;
 import io.cinder.protocol.correction.DeleteRows;
 import io.cinder.protocol.correction.RevertLoads;
@@ -72,6 +73,16 @@ record WriteGuard(StandbyContext context, Predicate<DatabaseId> isStandby) {
                         .filter(entry -> entry.table() != null)
                         .ifPresent(
                                 entry -> catalog.checkWritable(entry.database().id())));
+        handlers.addPrecondition(SubmitBackup.class, command -> {
+            if (command.tableIds().stream()
+                    .flatMap(id -> catalog.findTable(id).stream())
+                    .map(table -> table.getDescriptor().databaseId())
+                    .anyMatch(id -> isStandby.test(id) && catalog.isReadOnly(id))) {
+                throw new CinderException(
+                        ErrorCode.UNSUPPORTED,
+                        "The backup of a standby would lack its Kafka offsets and its last labels; back up the source");
+            }
+        });
         handlers.addPrecondition(DropDatabase.class, command -> {
             if (catalog.getCatalog()
                     .findDatabase(command.name())

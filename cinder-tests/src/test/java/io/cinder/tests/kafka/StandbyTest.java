@@ -232,6 +232,14 @@ class StandbyTest {
                 "ENABLE STANDBY FOR " + database)) {
             checkRefusal(standby, statement, "read-only");
         }
+        standby.getClient()
+                .executeStatement(
+                        null,
+                        "CREATE REPOSITORY refused WITH LOCAL ON LOCATION 'file://%s'"
+                                .formatted(standby.getLocalCluster()
+                                        .getImportDirectory()
+                                        .resolve("refused")));
+        checkRefusal(standby, "BACKUP SNAPSHOT first TO refused", "back up the source");
         checkRefusal(standby, "DROP DATABASE " + database, "DROP STANDBY");
         checkRefusal(
                 standby, "CREATE STANDBY unknown FROM '%s'".formatted(StandbyPair.formatAddresses(source)), "unknown");

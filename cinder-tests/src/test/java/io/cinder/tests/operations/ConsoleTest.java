@@ -174,6 +174,14 @@ class ConsoleTest {
     }
 
     @Test
+    void listsSourcesOfStandbys(TestCluster cluster) {
+        String database = cluster.createDatabase();
+        cluster.getClient().executeStatement(null, "ENABLE STANDBY FOR " + database);
+        openDatabase(cluster, database);
+        assertThat(page.waitForText("standbys", database + " SOURCE")).contains("Lag");
+    }
+
+    @Test
     void listsFailedLoadOfAnotherDatabase(TestCluster cluster) {
         String database = cluster.createDatabase(CREATE_NOTES);
         cluster.sendRequest(0, createPush(database, "elsewhere", "x,a\n"));
