@@ -80,6 +80,7 @@ current ones. It has four kinds of entries:
 - [Loads, deletes and column changes of key tables](key-table-loads.md)
 - [Materialized views](materialized-views.md)
 - [Merges that combine rows](merge-rule.md)
+- [Queries of views under faults](view-queries-under-faults.md)
 - [View deltas in memory](view-buffers.md)
 - [Partial updates and UPDATE](partial-updates.md)
 

@@ -140,7 +140,7 @@ The limits had assumed that computing is for one lost message, and that a flush 
 Since 8e744464, a replica computes up to 128 deltas, four at a time and in random order, for 40 s. A flush from the base rows scans 16 tablets at a time, is not hedged,
 and has a timeout that grows with its rows. The cluster runs one per 24 nodes, or three.
 
-That has not run on 240 machines yet. Three local nodes, patched to drop all deltas for 2 s at 20 pushes and 40 rankings a second, reproduced steps 1 and 2, in one run each:
+Three local nodes, patched to drop all deltas for 2 s at 20 pushes and 40 rankings a second, reproduced steps 1 and 2, in one run each:
 
 | | Discarded buffers | Flushes from base rows | Queries of the table | Refused rankings | Worst p99 of 5 s |
 |---|--:|--:|--:|--:|--:|
@@ -149,13 +149,11 @@ That has not run on 240 machines yet. Three local nodes, patched to drop all del
 
 ## What remains
 
-1. **A partition has one closed generation,** so one tablet that cannot flush still fills the memory of the others. Each lost tablet also scans the base rows by itself,
-   where one scan could serve all.
-2. Queries that wait for a view occupy the concurrency limit of narrow queries. After the leader was killed on 240 machines, that limit refused 40% of the rankings for a while. The cause was not traced.
-3. Any gap in the live partition disables its cached rankings. File loads, two-phase loads with several writes and loads with over 32 MB of deltas leave gaps.
+[Queries of views under faults](view-queries-under-faults.md) has the later changes, and their open points.
+
+1. Any gap in the live partition disables its cached rankings. File loads, two-phase loads with several writes and loads with over 32 MB of deltas leave gaps.
    On three local nodes, the rankings' p99 went from 38 ms to 73 during a 2 GB file load of the previous day, and to 123 in the 5 s after its commit. None was refused.
    That repair was not examined at full size. In that run, 46% of the rankings missed their summary, for a cause that was not traced.
-4. A new partition inherits neither the spread keys nor the handovers of the previous one.
-5. Views with `MIN`, `MAX` or a sketch have no cached rankings, nor have queries that filter or omit further keys. The first design cached those.
-6. A query waits for one round trip to a coordinator. Its snapshot could carry the recent commits instead.
-7. With one replica paused and the other restarting, three nodes on an overloaded machine took 21 s to recover.
+2. A new partition inherits neither the spread keys nor the handovers of the previous one.
+3. Views with `MIN`, `MAX` or a sketch have no cached rankings, nor have queries that filter or omit further keys. The first design cached those.
+4. With one replica paused and the other restarting, three nodes on an overloaded machine took 21 s to recover.
