@@ -70,7 +70,7 @@ The review read the removed and changed lines of the tests and of the simulation
 | `PublishTest` counts log entries instead of watching a partial release. | As strict |
 | Tests of feature levels 1 and 2, of the former rule of `cinder load`, of stored rounding errors, of the commit delay and of hidden comments are gone. | Their mechanisms were removed on purpose. The manual still described the hidden comments, and is corrected. |
 
-The seed 18400232 still misses the deadline for its replica moves, which is a [known issue](../docs/known-issues.md#delays-and-capacity).
+The seed 18400232 still missed the deadline for its replica moves at the checked commit. It [now passes](bugs/convergence-failures.md).
 
 ## Fixes from the field test of 0.3.0
 
@@ -86,4 +86,4 @@ The seed 18400232 still misses the deadline for its replica moves, which is a [k
 | A certificate with five days left | The shipped alert fired for all six processes in Prometheus 2.42, and ended after the renewal. All ports served the new certificate, and no push failed. |
 
 **A reload also accepted an expired or postdated certificate,** and every new connection then failed. A process now keeps its previous one, and
-takes a postdated one once it is valid. It still accepts a certificate that its own `tls-ca-file` does not trust.
+takes a postdated one once it is valid. It also keeps it if its own `tls-ca-file` trusted that one, and does not trust the new one.
