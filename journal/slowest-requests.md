@@ -102,9 +102,21 @@ Slow nodes have more pushes in progress, so this overstates what a choice can ga
 | A busy node forwards the body | Rejected: sending the bytes again costs it about as much as parsing them. |
 | Reading less ahead | Rejected: that only moves the wait to before the last byte. |
 
+Four alternating runs of 40 s on one cluster of 120 machines measured the choice by itself, at 4.2 GB/s of pushes beside dashboards and Kafka. The total includes the question.
+
+| p50 / p99, ms | Random nodes | The least busy of three |
+|---|---|---|
+| From the client's last write | 101 / 848; 106 / 920 | 75 / 378; 73 / 384 |
+| With the upload | 191 / 1,874; 201 / 2,785 | 142 / 1,074; 137 / 1,335 |
+| From the server's receipt of the last byte: the mean; the share above 256 | 101, 98; 8.0%, 7.4% | 55, 54; 0.6%, 0.6% |
+| Top products | 49 / 620; 50 / 782 | 41 / 315; 41 / 372 |
+| Kafka | 238 / 874; 242 / 3,264 | 224 / 600; 225 / 914 |
+
+Queries gain too, although they still go to random nodes. Clients that do not ask, such as `curl` or the Flink connectors, get the first column.
+
 ## On 120 machines
 
-The next run had half the nodes and half the load, 32 client machines, and all changes above except the choice of an idle node. It also had
+A rehearsal with half the nodes and half the load had 32 client machines, and all changes above except the choice of an idle node. It also had
 new thread pools, pacing of merges and view reads, and other hosts. So no row is the gain of one change.
 
 | p50 / p99, ms | 240 machines, before | 120 machines |
