@@ -22,11 +22,15 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Runs the tablet copies of one round on the standby's nodes. It belongs to the event loop.
 final class CopyDispatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyDispatcher.class);
+
     /// Hides the round trips to a distant source.
-    private static final int MAX_TASKS_PER_NODE = 6;
+    private static final int MAX_TASKS_PER_NODE = 12;
 
     /// Tries each of three replicas twice.
     private static final int MAX_ATTEMPT_COUNT = 6;
@@ -91,6 +95,12 @@ final class CopyDispatcher {
                 .thenApply(_ -> Optional.ofNullable(requireNonNull(status.get()).commit()))
                 .exceptionallyCompose(thrown -> {
                     failedNodeIds.add(worker.getId());
+                    LOG.info(
+                            "The copy into tabletId={} failed on node={} in attemptIndex={}: {}",
+                            task.partition().tablets().getFirst().id(),
+                            worker.name(),
+                            attemptIndex,
+                            CinderException.from(thrown).getMessage());
                     return attemptIndex + 1 == MAX_ATTEMPT_COUNT
                                     || CinderException.from(thrown).getCode() == ErrorCode.TRANSACTION_ABORTED
                             ? CompletableFuture.failedFuture(thrown)

@@ -32,16 +32,24 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Runs one round of a standby. It belongs to the event loop.
 final class RoundDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(RoundDriver.class);
+
+    private static final Duration MIN_LOGGED_DURATION = Duration.ofSeconds(5);
+
     /// Spans several elections.
     private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(15);
 
     /// Keeps the command that creates or commits some partitions within a few milliseconds.
     private static final int TARGET_TABLETS_PER_STEP = 256;
 
-    private static final int CONCURRENT_STEP_COUNT = 16;
+    /// Each step waits for its slowest tablet, so the changed tables of a round should all start at once.
+    private static final int CONCURRENT_STEP_COUNT = 256;
+
     private static final int CONCURRENT_LABEL_READ_COUNT = 8;
 
     private final NodeContext node;
@@ -53,6 +61,7 @@ final class RoundDriver {
     private final List<RoundCommands.PartitionCopy> visibleCopies = new ArrayList<>();
     private int labelPageCount;
     private boolean hasEnded;
+    private final long startNanos;
 
     RoundDriver(NodeContext node, RunRound request, SourceClient source, Runnable checkPolled) {
         this.node = node;
@@ -60,6 +69,7 @@ final class RoundDriver {
         this.round = request.standby().getRoundId();
         this.source = source;
         this.checkPolled = checkPolled;
+        startNanos = node.environment().scheduler().getNanoTime();
         dispatcher = new CopyDispatcher(node, this::checkActive);
     }
 
@@ -76,10 +86,28 @@ final class RoundDriver {
     }
 
     private CompletableFuture<Empty> commitRound(ReadChanges.Changes changes) {
+        Duration copyDuration = measureDuration();
         return scanLabels(changes)
                 .thenCompose(_ -> readLabelLog(changes, request.read().since()))
                 .thenCompose(_ -> callCoordinator(
-                        new RoundCommands.CommitRound(round, changes.withoutPartitions(), visibleCopies)));
+                        new RoundCommands.CommitRound(round, changes.withoutPartitions(), visibleCopies)))
+                .whenComplete((_, _) -> {
+                    if (measureDuration().compareTo(MIN_LOGGED_DURATION) >= 0) {
+                        LOG.info(
+                                "The round of databaseId={} took durationMillis={}, with copyMillis={} for transactionCount={} and labelPageCount={}",
+                                round.databaseId(),
+                                measureDuration().toMillis(),
+                                copyDuration.toMillis(),
+                                visibleCopies.stream()
+                                        .mapToInt(copy -> copy.commits().size())
+                                        .sum(),
+                                labelPageCount);
+                    }
+                });
+    }
+
+    private Duration measureDuration() {
+        return Duration.ofNanos(node.environment().scheduler().getNanoTime() - startNanos);
     }
 
     /// Returns at least one step for each changed table.

@@ -35,7 +35,7 @@ final class SourceRowReader {
     /// A stored segment may have this many rows for each one that the standby needs.
     private static final int MAX_SENT_ROWS_PER_ROW = 4;
 
-    private static final int PROMPT_PAGE_COUNT = 4;
+    private static final int PROMPT_PAGE_COUNT = 32;
 
     private final FetchRows request;
     private final TabletSnapshot snapshot;

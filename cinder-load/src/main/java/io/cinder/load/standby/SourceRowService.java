@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 /// Its readers are few and expire, so a standby that fails or misbehaves holds little memory, and no file for long.
 final class SourceRowService {
     /// Each holds one page.
-    private static final int MAX_READER_COUNT = 16;
+    private static final int MAX_READER_COUNT = 32;
 
     /// Spans the prepare of a page on a standby that applies backpressure.
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);

@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/// One attempt at [CopyRows]. It belongs to the event loop, and holds one page at a time.
+/// One attempt at [CopyRows]. It belongs to the event loop, and fetches one page while it writes the previous one.
 final class TabletCopy {
     /// The end of its round ends the transaction.
     private static final Duration TRANSACTION_TIMEOUT = Duration.ofDays(7);
@@ -45,6 +45,7 @@ final class TabletCopy {
     private int rowsIndex;
     private int pageIndex;
     private @Nullable UUID readerId;
+    private @Nullable CompletableFuture<FetchRows.Page> nextPage;
     private long rowCount;
 
     TabletCopy(NodeContext node, CopyRows task, Runnable checkActive) {
@@ -95,7 +96,13 @@ final class TabletCopy {
             lastVersion = rows.versionRanges()[0] - 1;
         }
         LongUnaryOperator versionMapper = createVersionMapper(rows.versionRanges(), lastVersion);
-        return fetchPage(rows)
+        return (nextPage == null ? fetchPage(rows) : nextPage)
+                .thenApply(page -> {
+                    readerId = page.readerId();
+                    pageIndex++;
+                    nextPage = readerId == null ? null : fetchPage(rows);
+                    return page;
+                })
                 .thenCompose(page -> node.environment()
                         .workers()
                         .submit(WorkClass.LOAD, () -> convertParts(page.parts(), versionMapper))
@@ -106,8 +113,6 @@ final class TabletCopy {
                                     : transaction.writeSegments(segments).thenRun(() -> {});
                         })
                         .thenApply(_ -> {
-                            readerId = page.readerId();
-                            pageIndex++;
                             if (readerId == null) {
                                 lastVersion += VersionSet.fromArray(rows.versionRanges())
                                         .countVersions();
