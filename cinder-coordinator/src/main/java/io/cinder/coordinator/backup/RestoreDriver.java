@@ -1,5 +1,6 @@
 package io.cinder.coordinator.backup;
 
+import io.cinder.coordinator.catalog.CatalogState;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TabletState;
 import io.cinder.coordinator.fileload.SchedulerContext;
@@ -25,6 +26,13 @@ final class RestoreDriver extends CopyDriver {
 
     @Override
     Optional<Command<Empty>> findDecision() {
+        CatalogState catalog = context.catalog();
+        if (catalog.getCatalog()
+                .findDatabase(definition.spec().databaseName())
+                .filter(database -> catalog.isReadOnly(database.id()))
+                .isPresent()) {
+            return Optional.of(createAbortCommand("The database has become read-only"));
+        }
         if (!hasAllPartitions()) {
             return Optional.of(new RestoreCommands.CreateRestoredPartitions(job.getId()));
         }

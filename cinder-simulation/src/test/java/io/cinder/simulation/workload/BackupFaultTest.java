@@ -11,6 +11,10 @@ import io.cinder.load.file.SourceOutageException;
 import io.cinder.protocol.backup.BackupJobStatus;
 import io.cinder.protocol.backup.CancelBackupJob;
 import io.cinder.protocol.backup.ListBackupJobs;
+import io.cinder.protocol.standby.FenceSource;
+import io.cinder.protocol.standby.ReadChanges;
+import io.cinder.protocol.standby.SourcePosition;
+import io.cinder.protocol.standby.StandbyCommand;
 import io.cinder.simulation.cluster.SimulatedCluster;
 import io.cinder.simulation.cluster.SimulatedCoordinator;
 import io.cinder.simulation.cluster.SimulatedServer;
@@ -95,6 +99,19 @@ class BackupFaultTest {
 
         assertThat(simulation.await(backups.awaitLastJob()).reason()).isEqualTo("No longer needed");
         assertThat(countReplicas()).isEqualTo(replicaCount);
+    }
+
+    @Test
+    void cancelsRestoreWhoseDatabaseIsFencedMeanwhile() {
+        simulation.await(backups.awaitLastJob());
+        simulation.await(
+                cluster.callLeader(new StandbyCommand.SetSource(cluster.createRequestId(), Workload.DATABASE, true)));
+        SourcePosition seen = simulation
+                .await(cluster.callLeader(new ReadChanges(Workload.DATABASE, null, List.of(), 1)))
+                .source();
+        simulation.await(backups.submitRestore("monday", "copy"));
+        simulation.await(cluster.callLeader(new FenceSource(seen, cluster.createRequestId(), false)));
+        assertThat(simulation.await(backups.awaitLastJob()).reason()).isEqualTo("The database has become read-only");
     }
 
     @Test
