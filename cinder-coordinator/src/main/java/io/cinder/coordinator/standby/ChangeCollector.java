@@ -1,5 +1,9 @@
 package io.cinder.coordinator.standby;
 
+import io.cinder.coordinator.machine.SizeLimit;
+import io.cinder.protocol.metadata.RowPredicate;
+import io.cinder.protocol.metadata.TableDefinition;
+
 import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -29,6 +33,9 @@ final class ChangeCollector {
     /// The pages double with each pass, so that a copy ends even if each pass takes as long as a page does to change.
     private static final int MAX_DOUBLING_COUNT = 10;
 
+/// A round has all its removals in one response and one log entry, which every coordinator holds in memory.
+private static final SizeLimit REMOVAL_BYTES = new SizeLimit("The size in bytes of the reverts and deletes that the standby lacks", 8 << 20, "run ADMIN PURGE TABLE in the source for the tables that have them");
+
     private final StandbyContext context;
     private final SourceDatabases sources;
     private final long sinceIndex;
@@ -39,6 +46,7 @@ final class ChangeCollector {
     private long visibleTabletBudget;
     private long hiddenTabletBudget;
     private boolean isPartial;
+private long removalBytes;
 
     ChangeCollector(StandbyContext context, SourceDatabases sources, ReadChanges request) {
         this.context = context;
@@ -226,7 +234,10 @@ final class ChangeCollector {
                 versions);
     }
 
-    private static ReadChanges.Removal describeRemoval(TableState table, RowRemoval removal) {
+    private ReadChanges.Removal describeRemoval(TableState table, RowRemoval removal) {
+RowPredicate predicate = removal.predicate();
+removalBytes += (long) Long.BYTES * removal.transactions().bounds().length + (predicate == null ? 0 : predicate.expression().length + predicate.columns().stream().mapToLong(TableDefinition::computeColumnBytes).sum());
+REMOVAL_BYTES.checkValue(removalBytes);
         return new ReadChanges.Removal(
                 new RowRemoval(removal.transactions(), removal.predicate()),
                 removal.excludedTablets().isEmpty()
