@@ -1,9 +1,5 @@
 package io.cinder.coordinator.standby;
 
-import io.cinder.coordinator.machine.SizeLimit;
-import io.cinder.protocol.metadata.RowPredicate;
-import io.cinder.protocol.metadata.TableDefinition;
-
 import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -11,11 +7,14 @@ import com.google.common.collect.PeekingIterator;
 import com.google.common.primitives.Longs;
 import io.cinder.coordinator.catalog.PartitionState;
 import io.cinder.coordinator.catalog.TableState;
+import io.cinder.coordinator.machine.SizeLimit;
 import io.cinder.core.id.TableId;
 import io.cinder.core.schema.TableSchema;
 import io.cinder.protocol.coordinator.CommittedPosition;
+import io.cinder.protocol.metadata.RowPredicate;
 import io.cinder.protocol.metadata.RowRemoval;
 import io.cinder.protocol.metadata.Stripes;
+import io.cinder.protocol.metadata.TableDefinition;
 import io.cinder.protocol.standby.ReadChanges;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,8 +32,11 @@ final class ChangeCollector {
     /// The pages double with each pass, so that a copy ends even if each pass takes as long as a page does to change.
     private static final int MAX_DOUBLING_COUNT = 10;
 
-/// A round has all its removals in one response and one log entry, which every coordinator holds in memory.
-private static final SizeLimit REMOVAL_BYTES = new SizeLimit("The size in bytes of the reverts and deletes that the standby lacks", 8 << 20, "run ADMIN PURGE TABLE in the source for the tables that have them");
+    /// A round has all its removals in one response and one log entry, which every coordinator holds in memory.
+    private static final SizeLimit REMOVAL_BYTES = new SizeLimit(
+            "The size in bytes of the reverts and deletes that the standby lacks",
+            8 << 20,
+            "run ADMIN PURGE TABLE in the source for the tables that have them");
 
     private final StandbyContext context;
     private final SourceDatabases sources;
@@ -46,7 +48,7 @@ private static final SizeLimit REMOVAL_BYTES = new SizeLimit("The size in bytes 
     private long visibleTabletBudget;
     private long hiddenTabletBudget;
     private boolean isPartial;
-private long removalBytes;
+    private long removalBytes;
 
     ChangeCollector(StandbyContext context, SourceDatabases sources, ReadChanges request) {
         this.context = context;
@@ -235,9 +237,15 @@ private long removalBytes;
     }
 
     private ReadChanges.Removal describeRemoval(TableState table, RowRemoval removal) {
-RowPredicate predicate = removal.predicate();
-removalBytes += (long) Long.BYTES * removal.transactions().bounds().length + (predicate == null ? 0 : predicate.expression().length + predicate.columns().stream().mapToLong(TableDefinition::computeColumnBytes).sum());
-REMOVAL_BYTES.checkValue(removalBytes);
+        RowPredicate predicate = removal.predicate();
+        removalBytes += (long) Long.BYTES * removal.transactions().bounds().length
+                + (predicate == null
+                        ? 0
+                        : predicate.expression().length
+                                + predicate.columns().stream()
+                                        .mapToLong(TableDefinition::computeColumnBytes)
+                                        .sum());
+        REMOVAL_BYTES.checkValue(removalBytes);
         return new ReadChanges.Removal(
                 new RowRemoval(removal.transactions(), removal.predicate()),
                 removal.excludedTablets().isEmpty()

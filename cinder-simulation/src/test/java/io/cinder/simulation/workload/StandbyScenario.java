@@ -153,8 +153,10 @@ final class StandbyScenario {
         simulation.getNetwork().clearFaults();
         tiering.endFaults();
         // The request to drop a coordinator is retried for 5 s.
-simulation.runFor(Duration.ofSeconds(6));
-waitUntil(() -> faults.stream().allMatch(schedule -> schedule.getMemberChanges().restoreMember().isEmpty()));
+        simulation.runFor(Duration.ofSeconds(6));
+        waitUntil(() -> faults.stream()
+                .allMatch(
+                        schedule -> schedule.getMemberChanges().restoreMember().isEmpty()));
         waitUntil(() -> readStatus(standby).isWritable() && readStatus(standby).standby() == null);
         assertThat(readStatus(source).isWritable())
                 .as("the source is fenced: %s", simulation)
@@ -581,7 +583,8 @@ waitUntil(() -> faults.stream().allMatch(schedule -> schedule.getMemberChanges()
                         "%s, source=%s, standby=%s"
                                 .formatted(
                                         simulation,
-                                        await(source.callLeader(new ListStandbys())), await(standby.callLeader(new ListStandbys()))));
+                                        await(source.callLeader(new ListStandbys())),
+                                        await(standby.callLeader(new ListStandbys()))));
             }
             simulation.runFor(Duration.ofMillis(330));
         }

@@ -175,19 +175,24 @@ class StandbyTest {
     }
 
     @Test
-void stopsAtMoreDeletesThanOneRoundHolds() {
- standby.getClient().executeStatement(null, "ALTER STANDBY %s FROM '%s'".formatted(database, StandbyPair.formatAddresses(standby)));
- waitForError("another cluster");
- for (int count = 0; count < 18; count++) {
-  change("DELETE FROM sales WHERE id = 100 OR note = '%d%s'".formatted(count, "x".repeat(500_000)));
-  change("INSERT INTO sales VALUES (100, '2026-01-01', %d, 'again')".formatted(count));
- }
- standby.getClient().executeStatement(null, "ALTER STANDBY %s FROM '%s'".formatted(database, StandbyPair.formatAddresses(source)));
- waitForError("ADMIN PURGE TABLE in the source");
- checkSameTables("ADMIN PURGE TABLE sales");
-}
+    void stopsAtMoreDeletesThanOneRoundHolds() {
+        standby.getClient()
+                .executeStatement(
+                        null, "ALTER STANDBY %s FROM '%s'".formatted(database, StandbyPair.formatAddresses(standby)));
+        waitForError("another cluster");
+        for (int count = 0; count < 18; count++) {
+            change("DELETE FROM sales WHERE id = 100 OR note = '%d%s'".formatted(count, "x".repeat(500_000)));
+            change("INSERT INTO sales VALUES (100, '2026-01-01', %d, 'again')".formatted(count));
+        }
+        standby.getClient()
+                .executeStatement(
+                        null, "ALTER STANDBY %s FROM '%s'".formatted(database, StandbyPair.formatAddresses(source)));
+        waitForError("ADMIN PURGE TABLE in the source");
+        checkSameTables("ADMIN PURGE TABLE sales");
+    }
 
-@Test void followsKeyTables() {
+    @Test
+    void followsKeyTables() {
         checkSameTables(
                 "CREATE TABLE stock (id BIGINT NOT NULL, n INT, note VARCHAR(8), changed INT NOT NULL) PRIMARY KEY (id) DISTRIBUTED BY HASH (id) BUCKETS 2 PROPERTIES ('function_column.sequence_col' = 'changed')",
                 "INSERT INTO stock VALUES (1, 1, 'a', 5), (2, 2, 'b', 5), (3, 3, 'c', 5), (4, 4, 'd', 5)");
