@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Joiner;
 import io.cinder.client.Push;
 import io.cinder.client.PushResult;
 import io.cinder.tests.harness.S3Server;
 import io.cinder.tests.harness.TestCluster;
 import io.cinder.tools.support.RawRequest;
+import io.cinder.tools.support.RawResponse;
 import io.cinder.tools.support.RemoteFileLoad;
 import io.cinder.tools.support.Waits;
 import java.io.IOException;
@@ -100,7 +102,7 @@ record Level4Database(TestCluster cluster, String name) {
     void assertRowsAreUnchanged() {
         EXPECTED_ROWS_BY_QUERY.forEach((sql, rows) -> assertEveryReplicaReturns(name, sql, rows));
         waitUntilViewsAreComplete();
-        assertThat(queryRows("EXPLAIN " + VIEW_QUERY).getLast()).contains("totals");
+        waitForRows("EXPLAIN " + VIEW_QUERY, rows -> rows.contains("Materialized view 'totals' is used"));
         assertEveryReplicaReturns(name, VIEW_QUERY, EXPECTED_ROWS_BY_QUERY.get(VIEW_QUERY));
         assertThat(pushReceipt().duplicate()).isTrue();
         assertThat(pushPartialUpdate("partial-before-split", "4,44\n").duplicate())
@@ -261,11 +263,23 @@ record Level4Database(TestCluster cluster, String name) {
         Waits.waitUntil(sql + " has the expected rows", TestCluster.TIMEOUT, () -> condition.test(queryRows(sql)));
     }
 
-    private void assertEveryReplicaReturns(String database, String sql, List<String> rows) {
-        new ItemsTable(cluster, database, 0)
-                .assertEveryReplicaReturns(
-                        sql,
-                        rows.stream().map(row -> List.of(row.split("\\|", -1))).toList());
+    /// A replica may refuse a query while a view recovers, or while a rewrite or split runs. Its first answer must be
+    /// right.
+    private void assertEveryReplicaReturns(String database, String sql, List<String> expectedRows) {
+        for (int replicaNumber = 0; replicaNumber < ClusterArchive.NODE_COUNT; replicaNumber++) {
+            RawRequest request = RawRequest.ofSql(database, sql).withReplica(replicaNumber);
+            Waits.waitUntil("replicaNumber=%d answers %s".formatted(replicaNumber, sql), TestCluster.TIMEOUT, () -> {
+                RawResponse response = cluster.sendRequest(0, request);
+                if (response.parseJson().at("/error/retryable").asBoolean()) {
+                    return false;
+                }
+                assertThat(response.requireSuccess(sql).parseJson().get("rows").valueStream())
+                        .as(sql)
+                        .map(row -> row.valueStream().map(JsonNode::asText).collect(Collectors.joining("|")))
+                        .containsExactlyElementsOf(expectedRows);
+                return true;
+            });
+        }
     }
 
     private static String formatStoreProperties(S3Server store, String host) {
