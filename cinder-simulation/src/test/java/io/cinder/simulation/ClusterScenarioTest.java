@@ -21,8 +21,13 @@ class ClusterScenarioTest {
         return LongStream.range(0, 12).map(index -> Workload.FIRST_MULTI_TABLE_SEED + index);
     }
 
+    /// In this seed, a replica over its memory limit discards each view delta that it has computed.
+    static LongStream listRegressionSeeds() {
+        return LongStream.of(2188);
+    }
+
     @ParameterizedTest
-    @MethodSource({"listSeeds", "listMultiTableSeeds"})
+    @MethodSource({"listSeeds", "listMultiTableSeeds", "listRegressionSeeds"})
     void keepsPromisesUnderFaults(long seed) {
         assertHasRun(ClusterScenario.runSeed(seed));
     }

@@ -175,7 +175,11 @@ final class DeltaRecovery {
                     runningComputations.remove(computation);
                     recoveredCount.labelValues("table").inc();
                     receiver.accept(response);
-                    onComputed.accept(buffer);
+                    // Without progress, the same request would repeat without a pause. The next tick sends it instead.
+                    if (buffer.listMissingDeltas().stream()
+                            .noneMatch(missing -> missing.commit().position() == commit.position())) {
+                        onComputed.accept(buffer);
+                    }
                 },
                 failure -> {
                     runningComputations.remove(computation);
