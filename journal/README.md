@@ -150,6 +150,7 @@ current ones. It has four kinds of entries:
 - [Benchmarks of releases 0.1.0 to 0.3.0](benchmarks-of-earlier-releases.md)
 - [Black Friday's rates on real machines](black-friday-rates.md)
 - [All of Black Friday's loads together](black-friday-rehearsal.md)
+- [Black Friday on 240 machines](black-friday.md)
 - [Live latency during a reconnect burst](burst-latency.md)
 - [CPU time of a whole cluster](cluster-cpu.md)
 - [Checking every answer from several client machines](distributed-benchmark.md)
@@ -159,7 +160,6 @@ current ones. It has four kinds of entries:
 - [Measuring the steady state](steady-state.md)
 - [Sharing a small node between requests and background work](cpu-sharing.md)
 - [Tail latency under node faults and file loads](tail-latency.md)
-- [Black Friday on 240 machines](black-friday.md)
 - [Two hours with expiry](two-hour-run.md)
 
 ## Checks

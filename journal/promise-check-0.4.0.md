@@ -87,3 +87,8 @@ The seed 18400232 still missed the deadline for its replica moves at the checked
 
 **A reload also accepted an expired or postdated certificate,** and every new connection then failed. A process now keeps its previous one, and
 takes a postdated one once it is valid. It also keeps it if its own `tls-ca-file` trusted that one, and does not trust the new one.
+
+## The repetition
+
+Two more histories ran on 0eb1b0a0, each followed by `cinder verify`. They had 47 faults, 3,782 commits, 3,014 checked reads and 21,470 Kafka records, and no violation.
+The checker rejected all 31 corrupted copies of each.

@@ -20,3 +20,18 @@ All of them stayed flat. The coordinator's files grew for 100 minutes, which loo
 574 totals were exact. The worst minute had a p99 of 864 ms, while other work saturated the machine. The coordinator logged 17 warnings or errors, which were not examined.
 
 The run had no faults, Kafka loads, partial updates or tiering.
+
+## The same run on a8de0037
+
+| Lowest to highest sample | Minutes 31 to 60 | 61 to 90 | 91 to 120 |
+|---|---|---|---|
+| Nodes' heaps, MB | 891 to 1,402 | 908 to 1,413 | 758 to 1,404 |
+| Their resident memory, MB | 2,702 to 2,729 | 2,729 to 2,746 | 2,746 to 2,751 |
+| Their open files | 580 to 610 | 582 to 613 | 576 to 610 |
+| Their files; MB | 98 to 134; 1,186 to 1,380 | 104 to 137; 1,223 to 1,385 | 101 to 134; 1,154 to 1,365 |
+| The largest merge backlog of a replica | 18 to 70 | 31 to 70 | 17 to 71 |
+| The coordinator's files, with checkpoints | 27 to 67 | 67 to 103 | 54 to 103 |
+| Push p99 of the median minute, ms | 115 | 75 | 39 |
+
+Resident memory rose by 1.8%, and by 0.2% in the last half hour. None of the 79,017 pushes was repeated, and all 574 totals were exact. The machine was overloaded throughout, and the worst minute had a p99 of 1.5 s.
+The only warnings were six about a slow task of the coordinator. This commit precedes the pacing of merges and the independent flushes of views.
