@@ -164,6 +164,7 @@ current ones. It has four kinds of entries:
 
 ## Checks
 
+- [Checks before release 0.4.0](release-0.4.0.md)
 - [The whole-cluster simulation](cluster-simulation.md)
 - [Fourteen contradictions in the manual, and LIMIT-11 and LIMIT-12](contradictions.md)
 - [Known traps and their tests](known-traps.md)
